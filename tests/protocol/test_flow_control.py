@@ -1,9 +1,12 @@
 import itertools
 from collections import Counter
 
+import pytest
+
 from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.flow_control import (
+    INITIAL_WINDOW_IMAGES,
     MAX_WINDOW_FILES,
     MAX_WINDOW_IMAGES,
     USUAL_WINDOW_IMAGES,
@@ -123,3 +126,30 @@ def test_window_grows_with_prompt_batches_and_shrinks_with_slow_ones():
         for _ in range(2 * MAX_WINDOW_IMAGES):
             window.record_batch("image", deadline_share)
         assert window.max_image_count == expected_count
+
+
+def test_window_keeps_room_for_others_beside_an_instrument_that_exceeds_it_twice():
+    window = ImageWindow()
+    fill_window(window, itertools.repeat("mosaic"), 20 * MAX_WINDOW_FILES)
+    assert fill_window(window, map(str, itertools.count())) == USUAL_WINDOW_IMAGES
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_slow_batches_shrink_only_the_window_of_a_busy_stage(is_busy):
+    window = ImageWindow()
+    fill_window(window, itertools.repeat("camera"))
+    window.adapt_limit(False, 1.0, is_busy=is_busy)
+    for _ in range(MAX_WINDOW_IMAGES):
+        window.record_batch(("camera", 0), 0.5)
+    assert window.max_image_count == (INITIAL_WINDOW_IMAGES if is_busy else USUAL_WINDOW_IMAGES)
+
+
+def test_queue_passes_over_a_refused_instrument_which_keeps_its_items():
+    """K785."""
+    queue = FairQueue(CONFIG)
+    for instrument, urgency in (("full", Urgency.FRESH), ("a", Urgency.FRESH), ("b", Urgency.BACKLOG)):
+        queue.add_item(instrument, SchedulingKey(urgency, 0.0, instrument))
+    for expected in ("a", "b", None):
+        assert queue.find_first_accepted(lambda instrument: instrument != "full") == expected
+        queue.remove_item(expected)
+    assert queue.get_first() == "full"

@@ -6,10 +6,18 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
+from polaris_relay.ledger.event_queue import EventClass
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.protocol.publication_messages import (
+    AcceptReply,
+    AcceptRequest,
+    PrepareReply,
+    PrepareRequest,
+)
 from polaris_relay.publication.voter import Voter
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.ledger_process import LedgerProcess
 from polaris_relay.testbed.simulation.process import CpuCosts
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
@@ -129,6 +137,85 @@ def test_commits_continue_when_the_active_ledger_of_an_overloaded_site_is_killed
         cluster.wait_until(
             lambda count=batch_count: len(cluster.checker.published) > count, "the next batch", timeout_s=6.0
         )
+
+
+def create_small_cluster(ledger_counts, seed=0):
+    cluster = ScriptedCluster(
+        SimulationOptions(Scope.SYSTEM, 1, 0, ledger_counts, tick_interval_s=0.1, max_sync_s=0.02)
+    )
+    cluster.scheduler.rng.seed(seed)
+    return cluster
+
+
+def offer_images(cluster, images_per_s, duration_s, ledger=None):
+    """Return the batches a second."""
+    batch_count = len(cluster.checker.published)
+    for _ in range(round(images_per_s * duration_s)):
+        cluster.camera.submit_once(cluster.camera.create_submission(file_sizes={"D0.fits": 1000}), ledger)
+        cluster.scheduler.advance_clock(1 / images_per_s)
+    return (len(cluster.checker.published) - batch_count) / duration_s
+
+
+def test_commits_keep_their_rate_while_a_needed_voter_has_a_growing_backlog_of_requests():
+    cluster = create_small_cluster({})
+    summit = cluster.ledgers[SUMMIT]
+    summit.cpu_costs = CpuCosts(event_s=0.001, message_byte_s=0.0)
+    for _ in range(15_000):
+        summit.run_event(lambda: None)
+    offer_images(cluster, 5, 4)
+    assert offer_images(cluster, 5, 8) > 4.5
+    assert summit.events.count_events(EventClass.REQUEST) > 1000
+
+
+def test_slow_votes_cause_no_repeats_and_shrink_no_window():
+    """The replies of the summit take over twice the timeout that follows from the link's round trip."""
+    cluster = create_small_cluster({})
+    send_message, requests = cluster.network.send_message, []
+
+    def delay_votes(source, outgoing):
+        if isinstance(outgoing.message, PrepareRequest | AcceptRequest) and outgoing.destination == SUMMIT:
+            requests.append(outgoing.message.image_id)
+        if isinstance(outgoing.message, PrepareReply | AcceptReply) and source == SUMMIT:
+            cluster.scheduler.call_later(0.8, send_message, source, outgoing)
+        else:
+            send_message(source, outgoing)
+
+    cluster.network.send_message = delay_votes
+    offer_images(cluster, 8, 8)
+    image_count = len(cluster.camera.submissions)
+    assert offer_images(cluster, 8, 8) > 7
+    assert max(requests.count(item.key.object_id) for item in cluster.camera.submissions[image_count:]) == 4
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_overloaded_ledgers_lose_power_between_the_syncs_of_registers_and_batches(monkeypatch, seed):
+    """The checker verifies every step. A crash commits the registers and the catalog, and no new batch."""
+    commit_stores, lost_counts = LedgerProcess._commit_stores, []
+
+    def commit_without_batches(ledger, store_count):
+        commit_stores(ledger, 2)
+        lost_counts.append(len(ledger.batches.sequences - ledger.batches.durable))
+
+    monkeypatch.setattr(LedgerProcess, "_commit_stores", commit_without_batches)
+    cluster = create_small_cluster({"summit": 3} if seed % 2 else {"base": 3}, seed)
+    voters = [ledger for ledger in cluster.ledgers.values() if ledger.site != "archive"]
+    for ledger in voters:
+        ledger.cpu_costs = CpuCosts(event_s=0.003, message_byte_s=0.0)
+    offer_images(cluster, 15, 4)
+    for ledger in cluster.scheduler.rng.sample(voters, len(voters)):
+        for _ in range(400):
+            if ledger.batches.sequences - ledger.batches.durable:
+                break
+            cluster.scheduler.advance_clock(0.01)
+        cluster.restart_ledger(ledger.name)
+        offer_images(cluster, 15, 0.4)
+    for ledger in voters:
+        ledger.cpu_costs = None
+    for submission in cluster.camera.submissions:
+        cluster.camera.submit_until_finished(submission)
+    cluster.wait_for_convergence()
+    assert any(lost_counts) and len(cluster.checker.published) == len(cluster.camera.submissions[1:])
 
 
 def assert_gateways_know_age(cluster):

@@ -345,7 +345,9 @@ class Acquirer:
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
         if self._follows_batches:
             queued = self._images.without_known_batch - SequenceSet.from_numbers(self._images.open_images)
-            next_late = itertools.islice(queued - self._images.fresh, PIPELINED_OBJECTS)
+            next_late = itertools.islice(
+                queued - self._images.fresh - self._images.suspended, PIPELINED_OBJECTS
+            )
             needed -= queued - SequenceSet.from_numbers(next_late) - self._images.required
         replaced = self._context.sets.replaced
         # A refetch would undo the eviction of the replacement, but a late batch may wait for a failed search.

@@ -20,6 +20,7 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.image_waits import WaitDetector
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
@@ -151,6 +152,7 @@ class LedgerCore:
         self.contents = contents = ContentsIndex(context, manifests, batches.find_sequence)
         self.withheld = WithheldImages(manifests, context.sets)
         self.references = references = ReferenceIndex(context, manifests, inventories)
+        images.find_wait_cause = WaitDetector(context, holdings, inventories, references).find_wait_cause
         self.pipelines = pipelines = PipelineSelector(context, inventories)
         self.sequences = SequenceAllocator(context, manifests)
         self._manifest_sync = ManifestSync(context, manifests, inventories, offers)
@@ -314,7 +316,9 @@ class LedgerCore:
         self._period_time = get_next_period_time(now, self.context.period_s)
         self._take_changes(now)
         self.images.record_known_batches(self.publisher.known_sequences)
-        self.images.handle_tick(now, is_congested=self.publisher.is_congested)
+        self.images.handle_tick(
+            now, is_congested=self.publisher.is_congested, unknown=self.offers.find_unknown_manifests()
+        )
         self._open_late_images(now)
         for machine in (self.ingest, self._migration, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
@@ -336,6 +340,8 @@ class LedgerCore:
         self._take_changes(now)
         self._custodian.finish_step(now)
         self._reconcile_state(now)
+        lags, peers = self.context.lags, self.context.replicas.peers
+        peers.is_busy, peers.has_queued_votes = lags.is_busy, lags.has_queued_votes
         self.publisher.finish_step(now)
         self.context.sets.write_changes()
         if self.ingest is not None:
@@ -565,7 +571,9 @@ class LedgerCore:
 
     def _resolve_image(self, image: OpenImage, now: float) -> None:
         resolved = self.pins.resolve_image(image, now) if self._is_processing_site else None
-        if resolved not in (None, image.resolved):
+        self.images.update_credit(image, resolved or image.resolved, now)
+        self._suspend_images()
+        if resolved not in (None, image.resolved) and self.images.is_open(image.manifest.sequence):
             self._publish_image(image, resolved, now)
 
     def _publish_image(self, image: OpenImage, resolved: BatchManifest | None, now: float) -> None:
@@ -573,11 +581,16 @@ class LedgerCore:
             age_s = self.context.timeline.estimate_manifest_age(image.manifest, now)
             self.publisher.publish_image(image, resolved, now - age_s, now)
 
+    def _suspend_images(self) -> None:
+        for image in self.images.take_suspended_images():
+            self.publisher.suspend_image(image)
+
     def _open_late_images(self, now: float) -> None:
-        if overdue := self.images.overdue:
+        self._suspend_images()
+        if self.images.overdue:
             # Only an image whose files are here or on their way is worth a ProcessRequest.
-            candidates = itertools.chain(overdue & self.holdings.receipts, self.acquirer.acquisitions)
-            for image in self.images.open_late_images(candidates, now):
+            available = [self.holdings.receipts, SequenceSet.from_numbers(self.acquirer.acquisitions)]
+            for image in self.images.open_late_images(available, now):
                 self._resolve_image(image, now)
 
     def _check_batches(self, manifests: list[Manifest], report: VerifyReport) -> None:

@@ -4,37 +4,42 @@
                       \\-deadline, files here, and a credit-/
 
 Only FRESH and LATE images are open, and a ledger requests results, and fresh files, only for those. Fresh and
-late images have a window of credits each, so neither starves the other, and an image keeps its credit until
-it has a batch. A QUEUED image costs a queue entry until its deadline, and no memory afterwards. A step and a
-restart therefore cost the same for any size of backlog.
+late images have a window of credits each, so neither starves the other. An image keeps its credit until it
+has a batch, except while it can make no progress. Of such images a bounded number stay open past their
+deadlines, and the others are QUEUED again. A QUEUED image costs a queue entry until its deadline, and no
+memory afterwards. A step and a restart therefore cost the same for any size of backlog.
 """
 
 import heapq
 import itertools
 import math
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.lag import MAX_LAG_S
+from polaris_relay.ledger.late_images import LateImageQueue
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import Urgency
-from polaris_relay.protocol.flow_control import INITIAL_WINDOW_IMAGES, FairQueue, ImageWindow
+from polaris_relay.protocol.flow_control import INITIAL_WINDOW_IMAGES, LATE_SHARE, FairQueue, ImageWindow
 from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.protocol.timers import get_next_period_time
-from polaris_relay.publication.open_image import ImageState, OpenImage
+from polaris_relay.publication.open_image import ImageState, OpenImage, WaitCause
 from polaris_relay.storage.batch_store import BatchStore
 
 CREDIT_TIMEOUT_S = 60.0
 """An open image returns its credit this long after it, or the last image that was opened before it, moved."""
+MAX_WAITING_IMAGES = 128
+"""For each WaitCause, this many late images stay open. They show when the wait ends."""
+_MIN_LATE_CREDITS = 4
 _MAX_CHECK_INTERVAL_S = 3.0
 """The age of an open image changes when the camera's clock becomes known."""
-_MAX_OPEN_SAMPLE_S = 10.0
+_MAX_OPEN_SAMPLE_S = 20.0
 _DRAIN_WINDOW_S = 30.0
 _MIN_DRAIN_S = 5.0
 _MAX_START_DEADLINE_SHARE = 2 / 3
@@ -45,12 +50,14 @@ _MIN_WAIT_DEADLINE_SHARE = 1 / 6
 class _QueueEntry(NamedTuple):
     order: SchedulingKey
     demotion_time: float
+    readout_time: float
 
 
 @dataclass(slots=True)
 class _Credit:
     order: int
     """Counts the images in the order of opening."""
+    start_time: float
     progress_time: float
     """When CREDIT_TIMEOUT_S starts."""
 
@@ -77,9 +84,16 @@ class ImageTracker:
         self._queue_entries: dict[SequenceNumber, _QueueEntry] = {}
         self._queue_deadlines: list[tuple[float, SequenceNumber]] = []
         """A heap. It also has the images that left the queue before their deadline."""
+        self._late_queue = LateImageQueue(context.config, self._load_manifest)
+        self._waiting_counts: Counter[WaitCause] = Counter()
+        """Of the late open images."""
+        self._suspended_images: list[OpenImage] = []
+        self.find_wait_cause: Callable[[OpenImage, BatchManifest | None, float], WaitCause | None] = (
+            lambda image, resolved, now: None
+        )
         self._batch_inputs: object = None
         self._backlog_samples = deque([(context.start_time, 0)])
-        """The time and the size of `without_local_batch`, once a second."""
+        """The time and the number of images without a batch, once a second."""
         self._tick_time = self._scan_time = context.start_time
         self.fresh = EMPTY_SEQUENCES
         """The images without a batch that are within their deadline, whether they are FRESH or QUEUED."""
@@ -112,6 +126,11 @@ class ImageTracker:
     def overdue(self) -> SequenceSet:
         """The images without a batch here that are past their deadline."""
         return self.without_local_batch - self.fresh
+
+    @property
+    def suspended(self) -> SequenceSet:
+        """The late images that were closed because they could make no progress."""
+        return self._late_queue.suspended
 
     @property
     def window_load(self) -> float:
@@ -163,6 +182,9 @@ class ImageTracker:
                 self._open_image(manifest, ImageState.FRESH, now)
             else:
                 self._queue_image(manifest, now)
+        elif self._is_processing_site and manifest.sequence not in self.fresh:
+            exposure = manifest.exposure
+            self._late_queue.add_image(manifest.sequence, exposure.instrument or "", exposure.readout_time)
         return self.get_state(manifest.sequence)
 
     def record_batch(self, key: ObjectKey) -> None:
@@ -170,6 +192,7 @@ class ImageTracker:
         committed = self._batches.find_sequence(key.object_id)
         for sequence in self._manifests.list_sequences(key):
             self._remove_from_queue(sequence)
+            self._late_queue.remove_image(sequence)
             if sequence != committed and sequence in self._manifests.images:
                 self._sets.superseded = self._sets.superseded.with_membership(sequence, True)
 
@@ -203,46 +226,87 @@ class ImageTracker:
         self.known_batches = known
         self.without_known_batch = self.without_local_batch and self.without_local_batch - known
 
-    def handle_tick(self, now: float, *, is_congested: bool) -> None:
-        """Apply the deadlines, and adapt the windows."""
+    def handle_tick(self, now: float, *, is_congested: bool, unknown: SequenceSet) -> None:
+        """Apply the deadlines, and adapt the windows. `unknown` has the manifests that only peers hold."""
         self._expire_queued_images(now)
-        for window in (self._fresh_window, self._late_window):
-            window.adapt_limit(is_congested or self._context.lags.lag_s > MAX_LAG_S, now - self._tick_time)
-        self._tick_time = now
+        self._adapt_windows(now, is_congested=is_congested)
         if now >= self._scan_time:
             self._scan_time = get_next_period_time(now, self._context.period_s)
             self._expire_open_images(now)
         if now >= self._backlog_samples[-1][0] + 1:
-            self._backlog_samples.append((now, len(self.without_local_batch)))
+            self._backlog_samples.append(
+                (now, len(self.without_local_batch) + len(unknown - self.known_batches))
+            )
             while self._backlog_samples[0][0] < now - _DRAIN_WINDOW_S:
                 self._backlog_samples.popleft()
 
     def open_fresh_images(self, now: float) -> list[OpenImage]:
         """Open and return the fresh QUEUED images that get a credit."""
         opened = []
-        while (sequence := self._queue.get_first()) is not None:
-            order, demotion_time = self._queue_entries[sequence]
+        while (sequence := self._queue.find_first_accepted(self._fresh_window.has_room)) is not None:
+            order, demotion_time, _ = entry = self._queue_entries[sequence]
             if order.is_fresh and now >= demotion_time:
-                self._queue_entries[sequence] = entry = _QueueEntry(order.demote_to(Urgency.UNPROCESSED), now)
+                self._queue_entries[sequence] = entry = entry._replace(
+                    order=order.demote_to(Urgency.UNPROCESSED)
+                )
                 self._queue.add_item(sequence, entry.order)
                 continue
-            if not self._fresh_window.has_room(order.instrument):
-                break
             if sequence in self.fresh and (manifest := self._load_manifest(sequence)):
                 self._queue.record_service(order, len(manifest.batch_entries), now)
                 opened.append(self._open_image(manifest, ImageState.FRESH, now))
             self._remove_from_queue(sequence)
         return opened
 
-    def open_late_images(self, candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
-        opened = []
-        for sequence in candidates if self._is_processing_site else ():
-            if self._late_window.load >= 1:
-                break
-            is_queued = sequence in self.without_local_batch and sequence not in self.open_images
-            if is_queued and sequence not in self.fresh and (manifest := self._load_manifest(sequence)):
-                opened.append(self._open_image(manifest, ImageState.LATE, now))
-        return opened
+    def open_late_images(self, available: list[SequenceSet], now: float) -> Iterator[OpenImage]:
+        """Open and yield the late images of `available` that get a credit. The first set is preferred."""
+        closed = self.overdue - self._opened if self._is_processing_site else EMPTY_SEQUENCES
+        for manifest in self._late_queue.take_images(closed, available, self._late_window.has_room, now):
+            image = self._open_image(manifest, ImageState.LATE, now)
+            image.suspension_time = self._late_queue.find_suspension_time(manifest.sequence)
+            yield image
+
+    def update_credit(self, image: OpenImage, resolved: BatchManifest | None, now: float) -> None:
+        """Let the open `image` hold a credit only while it can make progress. This may close a late one."""
+        sequence, previous = image.manifest.sequence, image.wait_cause
+        credit = self._credits.get(sequence)
+        if self._absent_sites and self._awaits_absent_site(image.manifest):
+            cause: WaitCause | None = WaitCause.VOTES
+        else:
+            cause = self.find_wait_cause(image, resolved, now)
+        has_expired = credit is not None and now >= credit.progress_time + CREDIT_TIMEOUT_S
+        if cause is None and (has_expired or previous is WaitCause.TIMEOUT):
+            cause = WaitCause.TIMEOUT
+        image.wait_cause = cause
+        if cause is None:
+            if previous is not None:
+                self._take_credit(image, now)
+                self._late_queue.request_retry()
+            return
+        self._return_credit(sequence)
+        if image.state is ImageState.LATE and cause is not previous:
+            self._count_waiting_image(image, cause, now)
+
+    def take_suspended_images(self) -> list[OpenImage]:
+        """Return the images that were closed without a batch since the last call."""
+        images, self._suspended_images = self._suspended_images, []
+        return images
+
+    def _count_waiting_image(self, image: OpenImage, cause: WaitCause, now: float) -> None:
+        self._waiting_counts[cause] += 1
+        if self._waiting_counts[cause] > MAX_WAITING_IMAGES:
+            self._close_image(image.manifest.sequence)
+            self._late_queue.suspend_image(image.manifest.sequence, now)
+            self._suspended_images.append(image)
+
+    def _adapt_windows(self, now: float, *, is_congested: bool) -> None:
+        """The wait for new images, for requests or for another ledger shrinks no window."""
+        lags, elapsed_s, self._tick_time = self._context.lags, now - self._tick_time, now
+        is_busy = lags.is_busy
+        for window in (self._fresh_window, self._late_window):
+            window.adapt_limit(is_congested or lags.work_lag_s > MAX_LAG_S, elapsed_s, is_busy=is_busy)
+        if self._queue and (is_busy or lags.lag_s > MAX_LAG_S):
+            late_count = self._fresh_window.max_image_count * LATE_SHARE / (1 - LATE_SHARE)
+            self._late_window.max_image_count = max(late_count, _MIN_LATE_CREDITS)
 
     def _load_manifest(self, sequence: SequenceNumber) -> BatchManifest | None:
         manifest = self._manifests.get_manifest(sequence)
@@ -252,11 +316,10 @@ class ImageTracker:
         sequence, instrument = manifest.sequence, manifest.exposure.instrument or ""
         deadline_s = self._context.config.get_deadline_s(instrument)
         readout = now - max(self._context.timeline.estimate_manifest_age(manifest, now), 0.0)
-        demotion_time = max(
-            readout + _MAX_START_DEADLINE_SHARE * deadline_s, now + _MIN_WAIT_DEADLINE_SHARE * deadline_s
-        )
+        max_age_s = min(_MAX_START_DEADLINE_SHARE * deadline_s, deadline_s - 2 * self.mean_open_s)
+        demotion_time = max(readout + max_age_s, now + _MIN_WAIT_DEADLINE_SHARE * deadline_s)
         order = SchedulingKey(Urgency.FRESH, readout, instrument)
-        self._queue_entries[sequence] = _QueueEntry(order, demotion_time)
+        self._queue_entries[sequence] = _QueueEntry(order, demotion_time, manifest.exposure.readout_time)
         self._queue.add_item(sequence, order)
         heapq.heappush(self._queue_deadlines, (readout + deadline_s, sequence))
 
@@ -268,6 +331,8 @@ class ImageTracker:
         late = []
         while self._queue_deadlines and self._queue_deadlines[0][0] <= now:
             _, sequence = heapq.heappop(self._queue_deadlines)
+            if self._is_processing_site and (entry := self._queue_entries.get(sequence)):
+                self._late_queue.add_image(sequence, entry.order.instrument, entry.readout_time)
             self._remove_from_queue(sequence)
             if sequence not in self.open_images:
                 late.append(sequence)
@@ -277,6 +342,7 @@ class ImageTracker:
         finished_order, self._finished_order = self._finished_order, math.inf
         replicas, sites = self._context.replicas, self._context.config.processing_sites
         self._absent_sites = [site for site in sites if not replicas.has_majority(site)]
+        self._waiting_counts.clear()
         for sequence, image in list(self.open_images.items()):
             if (credit := self._credits.get(sequence)) and credit.order > finished_order:
                 credit.progress_time = now
@@ -285,13 +351,11 @@ class ImageTracker:
                 del self.fresh_manifests[sequence]
                 if not self._is_processing_site:
                     self._close_image(sequence)
-            is_expired = credit is not None and now >= credit.progress_time + CREDIT_TIMEOUT_S
-            if is_expired or (
-                self._absent_sites
-                and image.state is ImageState.FRESH
-                and self._awaits_absent_site(image.manifest)
-            ):
-                self._return_credit(sequence)
+                    continue
+            if image.state is ImageState.LATE and image.wait_cause is not None:
+                self._count_waiting_image(image, image.wait_cause, now)
+            if sequence in self.open_images:
+                self.update_credit(image, image.resolved, now)
 
     def _has_missed_deadline(self, manifest: BatchManifest, now: float) -> bool:
         if now < self._check_times.get(manifest.sequence, now):
@@ -307,26 +371,33 @@ class ImageTracker:
         return any(is_awaiting(site, manifest.incarnations or ()) for site in self._absent_sites)
 
     def _open_image(self, manifest: BatchManifest, state: ImageState, now: float) -> OpenImage:
-        sequence, window = (
-            manifest.sequence,
-            self._fresh_window if state is ImageState.FRESH else self._late_window,
-        )
+        sequence = manifest.sequence
         if state is ImageState.FRESH:
             self.fresh_manifests[sequence] = manifest
-        if state is ImageState.LATE or not self._awaits_absent_site(manifest):
-            window.add_files(sequence, manifest.exposure.instrument or "", len(manifest.batch_entries))
-            self._credits[sequence] = _Credit(next(self._orders), now)
         self._opened = self._opened.with_number(sequence)
-        return self.open_images.setdefault(sequence, OpenImage(manifest, state, now))
+        image = self.open_images.setdefault(sequence, OpenImage(manifest, state, now))
+        if state is ImageState.FRESH and self._awaits_absent_site(manifest):
+            image.wait_cause = WaitCause.VOTES
+        else:
+            self._take_credit(image, now)
+        return image
+
+    def _take_credit(self, image: OpenImage, now: float) -> None:
+        manifest = image.manifest
+        window = self._fresh_window if image.state is ImageState.FRESH else self._late_window
+        window.add_files(manifest.sequence, manifest.exposure.instrument or "", len(manifest.batch_entries))
+        self._credits[manifest.sequence] = _Credit(next(self._orders), now, now)
 
     def _finish_image(self, sequence: SequenceNumber, now: float) -> None:
         if credit := self._credits.get(sequence):
             self._finished_order = min(self._finished_order, credit.order)
             image = self.open_images[sequence]
-            self.mean_open_s += (min(now - image.open_time, _MAX_OPEN_SAMPLE_S) - self.mean_open_s) / 16
+            self.mean_open_s += (min(now - credit.start_time, _MAX_OPEN_SAMPLE_S) - self.mean_open_s) / 16
             deadline_s = self._context.config.get_deadline_s(image.manifest.exposure.instrument)
             for window in (self._fresh_window, self._late_window):
-                window.record_batch(sequence, (now - image.open_time) / deadline_s)
+                window.record_batch(sequence, (now - credit.start_time) / deadline_s)
+        else:
+            self._late_queue.request_retry()
         self._close_image(sequence)
 
     def _close_image(self, sequence: SequenceNumber) -> None:

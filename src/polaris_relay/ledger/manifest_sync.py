@@ -93,6 +93,10 @@ class ManifestSync:
             return
         # References come first, because ingest and processing wait for them. Then the newest images.
         references = offered & (self._context.sets.distributed | self._offers.find_unmerged_references())
+        if self._context.lags.intake_lag_s:  # The queue may have the images.
+            if not references:
+                return
+            offered = references
         ordered = itertools.chain(reversed(references), reversed(offered))
         self._requested = SequenceSet.from_numbers(itertools.islice(ordered, MAX_MANIFESTS_PER_REQUEST))
         self._request_expiry_time = now + REQUEST_TIMEOUT_S

@@ -11,6 +11,7 @@ from typing import Any
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.event_queue import EventClass
 from polaris_relay.ledger.ingest.core import IngestCore
 from polaris_relay.ledger.ingest.waits import NumberedUpdate, Session
 from polaris_relay.ledger.status import get_object_status
@@ -59,13 +60,18 @@ def require_ingest(core: LedgerCore) -> IngestCore:
 
 
 async def _get_identity(driver: LedgerDriver) -> SummitIdentity:
-    incarnation = await driver.call_core(lambda core, now: core.publisher.issue_token(now))
+    incarnation = await driver.call_core(
+        lambda core, now: core.publisher.issue_token(now), event_class=EventClass.CONTROL
+    )
     return SummitIdentity(incarnation, time.monotonic())
 
 
 async def _declare_object(driver: LedgerDriver, declaration: Declaration) -> UploadPlan:
     return await driver.call_core(
-        lambda core, now: require_ingest(core).declare_object(declaration, now), is_write=True
+        lambda core, now: require_ingest(core).declare_object(declaration, now),
+        is_write=True,
+        event_class=EventClass.INTAKE,
+        flow=declaration.exposure.instrument or "",
     )
 
 
@@ -109,7 +115,7 @@ class _ClientWaits:
                 except PolarisError as error:
                     self._driver.call_after_commit(partial(self._handle_outcome, number, error))
 
-        self._driver.post_event(add_to_session)
+        self._driver.post_event(add_to_session, EventClass.WORK)
 
     def remove_waits(self, numbers: list[int] | None = None) -> None:
         """None removes all."""
@@ -118,7 +124,7 @@ class _ClientWaits:
             if self._session and core.ingest:
                 core.ingest.waits.remove_waits(self._session, numbers or self._session.entries)
 
-        self._driver.post_event(remove_from_session)
+        self._driver.post_event(remove_from_session, EventClass.WORK)
 
     def _send_updates(self, core: LedgerCore, updates: list[NumberedUpdate]) -> None:
         outcomes: dict[int, WaitUpdate | PolarisError] = {}
@@ -175,7 +181,9 @@ class _IngestStream:
             raise ProtocolError("the client's certificate has expired")
         if not (requests := decode_untrusted(request_decoder, message)):
             answer = partial(self._stream.send_message, b"[]")
-            self._driver.post_event(lambda core, now: self._driver.call_after_commit(answer))
+            self._driver.post_event(
+                lambda core, now: self._driver.call_after_commit(answer), EventClass.CONTROL
+            )
         for request in requests:
             try:
                 self._handle_request(request)
@@ -266,7 +274,8 @@ class IngestApi:
         waits = _ClientWaits(self._driver, self._statuses, record_outcome)
         try:
             waits.add_waits(body.waits)
-            await self._driver.call_core(lambda core, now: None)  # Even `timeout_s=0` examines the waits.
+            # Even `timeout_s=0` examines the waits.
+            await self._driver.call_core(lambda core, now: None, event_class=EventClass.WORK)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(has_outcome.wait(), body.timeout_s)
         finally:

@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.health.site_problems import find_batch_problems, find_neighbor_contacts, find_site_problems
+from polaris_relay.ledger.event_queue import EventClass
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.errors import InvalidInputError, RetryableError
@@ -127,11 +128,11 @@ class Ledger:
         elif isinstance(envelope.message, RelayTelemetry):
             self._telemetry[envelope.source] = envelope.message
         else:
-            self.driver.post_event(lambda core, now: core.handle_message(envelope, now))
+            self.driver.post_message(envelope)
 
     def _handle_view(self, view: NetworkView) -> None:
         if self._admission.is_admitted or self.is_summit:
-            self.driver.post_event(lambda core, now: core.handle_view(view, now))
+            self.driver.post_event(lambda core, now: core.handle_view(view, now), EventClass.CONTROL)
 
 
 def _merge_links(ends: list[LinkStatus]) -> LinkStatus:

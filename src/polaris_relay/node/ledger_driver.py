@@ -14,12 +14,13 @@ from typing import NamedTuple, TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.event_queue import MAX_QUEUED_EVENTS, EventClass, EventQueue, classify_message
 from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
 from polaris_relay.node.metrics import record_commit_latency
 from polaris_relay.node.step_pacing import StepPacer
 from polaris_relay.node.watchdog import monitor_progress
-from polaris_relay.protocol.network import Outbox, Outgoing
+from polaris_relay.protocol.network import Envelope, Outbox, Outgoing
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import FileBatchStore
@@ -30,7 +31,6 @@ from polaris_relay.storage.reserve import SpaceReserve
 
 logger = logging.getLogger(__name__)
 
-MAX_EVENTS_PER_STEP = 2048
 _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
@@ -41,6 +41,14 @@ RESERVE_BYTES = 64 * 1024**2
 
 T = TypeVar("T")
 Event = Callable[[LedgerCore, float], object]
+
+
+class _Arrival(NamedTuple):
+    event: Event
+    event_class: EventClass
+    flow: str
+    time: float
+    is_message: bool
 
 
 class LedgerStores(NamedTuple):
@@ -80,7 +88,8 @@ class LedgerDriver:
         self._core = LedgerCore(
             config, node_name, *stores, self._outbox, random.SystemRandom(), time.time, time.monotonic()
         )
-        self._events: queue.SimpleQueue[Event] = queue.SimpleQueue()
+        self._arrivals: queue.SimpleQueue[_Arrival] = queue.SimpleQueue()
+        self._events = EventQueue[Event]()
         self._replies: list[Callable[[RetryableError | None], None]] = []
         self._conditions: dict[Future[None], Callable[[LedgerCore], bool]] = {}
         self._next_condition_time = self._reserve_time = 0.0
@@ -102,8 +111,16 @@ class LedgerDriver:
         self._batches.commit()
         self._batches.close()
 
-    def post_event(self, event: Event) -> None:
-        self._events.put(event)
+    def post_event(self, event: Event, event_class: EventClass = EventClass.REQUEST, flow: str = "") -> None:
+        """The events of one class and `flow` run in this order. None is dropped."""
+        self._arrivals.put(_Arrival(event, event_class, flow, time.monotonic(), is_message=False))
+
+    def post_message(self, envelope: Envelope) -> None:
+        def handle_message(core: LedgerCore, now: float) -> None:
+            core.handle_message(envelope, now)
+
+        event_class, flow = classify_message(envelope.message)
+        self._arrivals.put(_Arrival(handle_message, event_class, flow, time.monotonic(), is_message=True))
 
     def call_after_commit(self, callback: Callable[[], object]) -> None:
         """From the driver's thread: run `callback` on the event loop once the current step has committed."""
@@ -113,8 +130,17 @@ class LedgerDriver:
 
         self._replies.append(schedule_callback)
 
-    async def call_core(self, function: Callable[[LedgerCore, float], T], *, is_write: bool = False) -> T:
+    async def call_core(
+        self,
+        function: Callable[[LedgerCore, float], T],
+        *,
+        is_write: bool = False,
+        event_class: EventClass = EventClass.REQUEST,
+        flow: str = "",
+    ) -> T:
         """Return the result of `function` after its step has committed. A write fails if the commit does."""
+        if self._events.is_full(event_class):
+            raise RetryableError(f"the ledger has too many queued requests: limit={MAX_QUEUED_EVENTS}")
         future: Future[T] = Future()
 
         def send_reply(result: T, commit_error: RetryableError | None) -> None:
@@ -135,7 +161,7 @@ class LedgerDriver:
                         raise
                     future.set_exception(error)
 
-        self.post_event(run_function)
+        self.post_event(run_function, event_class, flow)
         return await asyncio.wrap_future(future)
 
     async def wait_until(self, condition: Callable[[LedgerCore], bool], timeout_s: float) -> None:
@@ -149,25 +175,37 @@ class LedgerDriver:
             waiter.cancel()
 
     def _run_steps(self) -> None:
-        next_tick_time, pacer = 0.0, StepPacer()
+        next_tick_time, finish_s, fixed_s, pacer = 0.0, 0.0, 0.0, StepPacer()
         with monitor_progress("ledger state machine") as report_progress:
             while not self._is_stopping:
-                events = self._take_events(max(next_tick_time, self._core.next_tick_time) - time.monotonic())
+                wake_time = 0.0 if self._events else max(next_tick_time, self._core.next_tick_time)
+                self._queue_arrivals(wake_time - time.monotonic())
                 start_time = time.monotonic()
                 step_interval_s, tick_interval_s = pacer.choose_intervals(self._core, start_time)
+                self._events.start_step(start_time, finish_s=finish_s, fixed_s=fixed_s)
+                self._run_events()
+                if self._events:  # The step is long, so it also takes the votes that have arrived during it.
+                    self._queue_arrivals(0.0)
+                    self._run_events()
+                events_end_time = time.monotonic()
                 self._core.context.lags.step_interval_s = step_interval_s
-                for event in events:
-                    event(self._core, self._start_event())
+                self._core.context.lags.record_queue(self._events, events_end_time)
                 if start_time >= max(next_tick_time, self._core.next_tick_time):
                     next_tick_time = get_next_period_time(start_time, tick_interval_s)
                     self._maintain_reserve(start_time)
                     self._core.handle_tick(self._start_event())
-                self._core.finish_step(self._start_event())
+                self._core.finish_step(finish_start_time := self._start_event())
+                finish_s = time.monotonic() - finish_start_time
                 self._commit_step()
                 self._release_outputs()
                 report_progress()
-                if step_interval_s and len(events) < MAX_EVENTS_PER_STEP:
+                fixed_s = time.monotonic() - events_end_time - finish_s
+                if step_interval_s and not self._events:
                     time.sleep(max(0.0, start_time + step_interval_s - time.monotonic()))
+
+    def _run_events(self) -> None:
+        while event := self._events.take_event(now := self._start_event()):
+            event(self._core, now)
 
     def _start_event(self) -> float:
         """Return the event's `now`, to which the ages in its messages refer."""
@@ -179,15 +217,15 @@ class LedgerDriver:
             self._reserve_time = get_next_period_time(now, _RESERVE_INTERVAL_S)
             self._reserve.maintain()
 
-    def _take_events(self, timeout_s: float) -> list[Event]:
-        events: list[Event] = []
+    def _queue_arrivals(self, timeout_s: float) -> None:
+        """Wait up to `timeout_s` for the first one."""
         try:
-            events.append(self._events.get(timeout=max(timeout_s, 0)))
-            while len(events) < MAX_EVENTS_PER_STEP:
-                events.append(self._events.get_nowait())
+            arrivals = [self._arrivals.get(timeout=max(timeout_s, 0))]
         except queue.Empty:
-            pass
-        return events
+            return
+        arrivals += [self._arrivals.get_nowait() for _ in range(self._arrivals.qsize())]
+        for event, event_class, flow, arrival_time, is_message in arrivals:
+            self._events.add_event(event, event_class, flow, arrival_time, is_message=is_message)
 
     def _commit_step(self) -> None:
         messages, error = commit_step(self._core.publisher, self._registers, self._catalog, self._outbox)

@@ -7,7 +7,7 @@ import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
@@ -20,10 +20,13 @@ MAX_WINDOW_FILES = 1024
 USUAL_WINDOW_IMAGES = 64
 """A window exceeds this size only while its images get their batches promptly."""
 _PROMPT_DEADLINE_SHARE = 1 / 10
+_TARGET_DEADLINE_SHARE = 1 / 4
+"""A busy stage adapts its window until an image holds its credit for this share of its deadline."""
 _GROWTH_PER_S = 1.4
 """The lag that a larger window causes shows only a second or two later."""
 _RESERVED_SHARE = 1 / 8
 """An instrument that has less than this share of a full window may fill it to twice its limits."""
+_MAX_SKIPPED_INSTRUMENTS = 32
 LATE_SHARE = 1 / 5
 """Of a queue that fresh work has occupied for a whole deadline while late work was waiting."""
 
@@ -47,6 +50,7 @@ class ImageWindow(Generic[_Key]):
         self, max_file_count: int = MAX_WINDOW_FILES, max_image_count: float = USUAL_WINDOW_IMAGES
     ) -> None:
         self.max_image_count = max_image_count
+        self._is_busy = False
         self._max_file_count = max_file_count
         self._images: dict[_Key, tuple[str, int]] = {}
         self._file_count = 0
@@ -61,12 +65,16 @@ class ImageWindow(Generic[_Key]):
         """The share of the nearer limit that is in use."""
         return self._compute_load(len(self._images), self._file_count)
 
-    def adapt_limit(self, is_overloaded: bool, elapsed_s: float) -> None:
-        """Halve the limit on images for each second of overload. Otherwise, raise it while it is reached."""
+    def adapt_limit(self, is_overloaded: bool, elapsed_s: float, *, is_busy: bool = False) -> None:
+        """Halve the limit on images for each second of overload. Otherwise, raise it while it is reached.
+
+        While the open images keep the stage busy, only `record_batch` raises it.
+        """
+        self._is_busy = is_busy
         if is_overloaded:
             used_count = min(self.max_image_count, len(self._images) or math.inf)
             self.max_image_count = max(used_count / 2 ** min(elapsed_s, 1.0), MIN_WINDOW_IMAGES)
-        else:
+        elif not is_busy:
             target = min(max(2 * len(self._images), INITIAL_WINDOW_IMAGES), MAX_WINDOW_IMAGES)
             grown = min(self.max_image_count * _GROWTH_PER_S ** min(elapsed_s, 1.0), USUAL_WINDOW_IMAGES)
             self.max_image_count = min(max(self.max_image_count, grown), target)
@@ -79,10 +87,19 @@ class ImageWindow(Generic[_Key]):
             self.max_image_count = min(self.max_image_count + 1, MAX_WINDOW_IMAGES)
         elif self.max_image_count > USUAL_WINDOW_IMAGES:
             self.max_image_count -= 1
+        elif self._is_busy and deadline_share < _TARGET_DEADLINE_SHARE:
+            self.max_image_count = min(self.max_image_count + 0.5, USUAL_WINDOW_IMAGES)
+        elif self._is_busy and self.max_image_count > INITIAL_WINDOW_IMAGES:
+            self.max_image_count -= 0.5
 
     def has_room(self, instrument: str) -> bool:
-        own_load = self._compute_load(self._image_counts[instrument], self._file_counts[instrument])
-        return self.load < (2 if own_load < _RESERVED_SHARE else 1)
+        own_load = self._compute_own_load(instrument)
+        if own_load >= _RESERVED_SHARE or self.load < 2:
+            return self.load < (2 if own_load < _RESERVED_SHARE else 1)
+        # One large image, or a limit that has shrunk, lets one instrument exceed the window by itself.
+        largest = max(self._image_counts, key=self._compute_own_load)
+        image_count = len(self._images) - self._image_counts[largest]
+        return self._compute_load(image_count, self._file_count - self._file_counts[largest]) < 1
 
     def add_files(self, key: _Key, instrument: str, file_count: int) -> None:
         instrument, previous_count = self._images.get(key, (instrument, 0))
@@ -99,6 +116,9 @@ class ImageWindow(Generic[_Key]):
             self._image_counts[instrument] -= 1
             if not self._image_counts[instrument]:
                 del self._image_counts[instrument], self._file_counts[instrument]
+
+    def _compute_own_load(self, instrument: str) -> float:
+        return self._compute_load(self._image_counts[instrument], self._file_counts[instrument])
 
     def _compute_load(self, image_count: int, file_count: int) -> float:
         return max(image_count / self.max_image_count, file_count / self._max_file_count)
@@ -172,6 +192,24 @@ class FairQueue(Generic[_Key]):
         self._is_drained = highest_urgency is Urgency.FRESH
         return None
 
+    def find_first_accepted(self, is_accepted: Callable[[str], bool]) -> _Key | None:
+        """Return the next item of the instruments for which `is_accepted` is true.
+
+        It gives up after _MAX_SKIPPED_INSTRUMENTS in a class. A window that refuses so many refuses all.
+        """
+        for queue in () if self._is_drained else self._classes.values():
+            skipped: list[tuple[float, int, float, str]] = []
+            while (item := self._find_first(queue)) is not None and not is_accepted(queue.eligible[0][-1]):
+                item = None
+                if len(skipped) >= min(len(queue.items) - 1, _MAX_SKIPPED_INSTRUMENTS):
+                    break
+                skipped.append(heapq.heappop(queue.eligible))
+            for entry in skipped:
+                heapq.heappush(queue.eligible, entry)
+            if item is not None:
+                return item
+        return None
+
     def get_starved(self) -> _Key | None:
         """Return the late item that is due before the fresh ones, to give late work its LATE_SHARE."""
         return self._find_first(self._classes[Urgency.UNPROCESSED]) if self._late_credit > 0 else None
@@ -202,6 +240,8 @@ class FairQueue(Generic[_Key]):
         eligible, ineligible = queue.eligible, queue.ineligible
         while queue.items:
             if not eligible:
+                if not ineligible:  # `find_first_accepted` has skipped the other instruments.
+                    return None
                 queue.virtual_time = max(queue.virtual_time, ineligible[0][0])
             while ineligible and ineligible[0][0] <= queue.virtual_time:
                 finish_time, _, instrument = heapq.heappop(ineligible)

@@ -27,6 +27,18 @@ class ImageState(enum.StrEnum):
     """The image was submitted twice, and its batch belongs to the other manifest."""
 
 
+class WaitCause(enum.Enum):
+    """Why an open image makes no progress, and so holds no credit."""
+
+    PIPELINE = enum.auto()
+    REFERENCE = enum.auto()
+    FILES = enum.auto()
+    VOTES = enum.auto()
+    """The summit must first read the votes of an absent site, or be attested."""
+    TIMEOUT = enum.auto()
+    """No cause is known, and its credit has expired."""
+
+
 @dataclass(eq=False)
 class OpenImage:
     manifest: BatchManifest
@@ -34,6 +46,9 @@ class OpenImage:
     state: ImageState
     open_time: float
 
+    wait_cause: WaitCause | None = None
+    suspension_time: float = math.inf
+    """If it was open before, a time by which it had been closed."""
     waiting_reason: str | None = None
     """Why the reference cannot be checked now."""
     inputs: SequenceSet = EMPTY_SEQUENCES

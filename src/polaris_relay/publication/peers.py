@@ -9,6 +9,7 @@ from functools import lru_cache
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.adaptive_timeout import AdaptiveTimeout
 from polaris_relay.protocol.network import NetworkView, Priority
 from polaris_relay.transport.routing import estimate_transfer_s
 
@@ -23,6 +24,7 @@ _REPLY_MARGIN_S = 0.25
 _TRANSFER_MARGIN_S = 1.0
 """Allowance for TCP loss recovery on a large message."""
 _MAX_BACKOFF_S = 16.0
+_MAX_VOTE_TIMEOUT_S = 4.0
 _MAX_DOUBLINGS = 10
 _RECHECKS_PER_S = 100
 _SIZE_RESOLUTION_BYTES = 16 * 1024
@@ -75,7 +77,10 @@ class PeerMonitor:
         self.view = NetworkView()
         """Has no stalled links."""
         self.lag_s = self.reply_lag_s = 0.0
-        """As in a ledger's LagMonitor."""
+        self.is_busy = self.has_queued_votes = False
+        """These four are as in a ledger's LagMonitor."""
+        self.vote_timeout = AdaptiveTimeout(_MAX_VOTE_TIMEOUT_S)
+        """Follows the round trips of the votes that this ledger's ballots have waited for."""
         self._config = config
         self._site = config.nodes[node_name].site
         self._receive_times: dict[str, float] = {}

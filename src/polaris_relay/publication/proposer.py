@@ -59,6 +59,7 @@ from polaris_relay.publication.result_choice import Offer, ResultChooser
 
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
+_MAX_TIMED_REQUESTS = 16
 _MAX_DEFERRAL_S = 8.0
 """The longest wait for a proposer whose replies may be lost, or that commits only other images."""
 
@@ -83,6 +84,8 @@ class _Attempt:
     ballot: Ballot
     poll: Poll
     timer: RetryTimer = dataclasses.field(default_factory=RetryTimer)
+    send_times: dict[int, float] = dataclasses.field(default_factory=dict)
+    """By request number. Each repeat has its own number, so no sample of a round trip is ambiguous."""
     is_prepared: bool = False
     reported_ballot: Ballot = NO_BALLOT
     """The highest accepted ballot in the promises. The value must come from this ballot or a higher one."""
@@ -178,7 +181,7 @@ class Proposer:
             self._choose_value(attempt, register, offer, priority, now)
             if attempt.value is None:
                 return attempt.fetch_deadline or math.inf
-        timeout_s = self._get_reply_timeout_s()
+        timeout_s = self._replicas.peers.vote_timeout.get_timeout_s(self._get_reply_timeout_s(), now)
         has_timed_out = attempt.timer.is_due(timeout_s, now)
         if has_timed_out or attempt.poll.needs_repeat():
             if has_timed_out and attempt.poll.number:
@@ -196,6 +199,8 @@ class Proposer:
             return None
         if attempt is None or not attempt.poll.has_sent(reply.number):
             return None
+        if (send_time := attempt.send_times.get(reply.number)) is not None:
+            self._replicas.peers.vote_timeout.record_reply(send_time, now)
         if isinstance(reply, PrepareReply):
             self._count_promise(attempt, reply)
             return None
@@ -304,6 +309,9 @@ class Proposer:
         is_first, ledgers = attempt.poll.number == 0, attempt.poll.list_repliers()
         attempt.timer.record_request(now)
         fields = self._membership.create_origin(), attempt.poll.start_request(), self._partner
+        attempt.send_times[attempt.poll.number] = now
+        if len(attempt.send_times) > _MAX_TIMED_REQUESTS:
+            del attempt.send_times[next(iter(attempt.send_times))]
         if has_timed_out:
             ledgers = [ledger for site in self._sites for ledger in self._replicas.list_ledgers(site)]
         if attempt.value is None:

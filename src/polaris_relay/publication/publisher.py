@@ -232,6 +232,14 @@ class Publisher:
         self._voter.open_image(resolved, readout_monotonic)
         self._advance_image(self._images[image_id], now)
 
+    def suspend_image(self, image: OpenImage) -> None:
+        """Forget the work on `image`, as a restart would. A register with a value opens its ballot again."""
+        if self._voter and self._images.get(image_id := image.manifest.object_id) is image:
+            del self._images[image_id]
+            self._voter.close_image(image_id)
+            self._policy.close_image(image_id)
+            self._timers.cancel_item(image_id)
+
     def set_withdrawal_check(self, is_withdrawn: Callable[[BatchManifest], bool]) -> None:
         """Propose no result for whose manifest `is_withdrawn` is true, unless a ledger has accepted it."""
         if self._voter:

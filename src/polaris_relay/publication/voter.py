@@ -323,7 +323,10 @@ class Voter:
             self._changed_ids.clear()
             return
         may_propose = self.may_vote(self._partner)
-        self.slots.update_limit(self._replicas.peers.reply_lag_s, is_active=self._replicas.is_active)
+        peers, is_active = self._replicas.peers, self._replicas.is_active
+        self.slots.start_step(
+            is_active=is_active, is_busy=peers.is_busy, has_queued_votes=peers.has_queued_votes
+        )
         is_fallback = self._fallback is not None and self._fallback.is_due(now)
         if (conditions := (may_propose, is_fallback, self._replicas.revision)) != self._conditions:
             self._conditions, self._changed_ids = conditions, dict.fromkeys(self._commits)

@@ -51,13 +51,11 @@ class PushCredits:
     def take_admitted_images(self, now: float) -> list[WithheldImage]:
         """Give the free credits to the withheld images: fresh ones first, and the instruments by weight."""
         images = []
-        while (key := self._queue.get_first()) is not None:
+        while (key := self._queue.find_first_accepted(self._pushed.has_room)) is not None:
             image = self._withheld[key]
             if (order := image.order.apply_deadline(self._config, now)) != image.order:
                 self._take_image(key)  # The ledgers request late images in their own order.
                 continue
-            if not self._pushed.has_room(order.instrument):
-                break
             self._queue.record_service(order, len(image.files), now)
             self._pushed.add_files(key, order.instrument, len(image.files))
             self._credits[key] = now, order.instrument

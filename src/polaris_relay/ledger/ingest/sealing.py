@@ -223,6 +223,7 @@ class Sealer:
             turn_count += _CATCH_UP_TURN_COUNT
         # Replicas that disagree on which others respond can count the same turn. Their ranks never agree.
         offset_s = _RANK_OFFSET_S * ranking.index(node_name) if turn_count else 0.0
+        offset_s += self._context.lags.intake_lag_s if turn_count else 0.0  # The manifest may be queued.
         delay_s = self._takeover_delay.get_timeout_s(TAKEOVER_DELAY_S, self._step_time)
         return due_time + (delay_s + self._context.lags.reply_lag_s) * turn_count + offset_s
 

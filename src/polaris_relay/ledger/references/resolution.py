@@ -245,7 +245,8 @@ class PinResolver:
             return f"the reference cannot be checked: {reason}"
         if manifest.reference_id is None or self._references.list_manifests(manifest.reference_id):
             return None
-        if self._inventories.has_reached_all_voters() and now > image.open_time + UNKNOWN_REFERENCE_TIMEOUT_S:
+        waited_s = now - min(image.open_time, image.suspension_time)
+        if self._inventories.has_reached_all_voters() and waited_s > UNKNOWN_REFERENCE_TIMEOUT_S:
             return None
         return f"reference {manifest.reference_id} is not registered at any site that answers"
 

@@ -1,10 +1,12 @@
 """The simulated ingest client. It journals a token and retries until the object is saved."""
 
 import dataclasses
+from functools import partial
 
 from msgspec.structs import replace
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.event_queue import EventClass
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, UploadPlan
 from polaris_relay.model.errors import ConflictError, RetryableError
@@ -133,7 +135,8 @@ class SimulatedCamera:
         """
         if ledgers := [item for item in ([ledger] if ledger else self.ledgers) if item.is_responsive]:
             ledger = self._scheduler.rng.choice(ledgers) if len(ledgers) > 1 else ledgers[0]
-            ledger.run_event(self._send_request, ledger, submission, refusing_names)
+            request = partial(self._send_request, ledger, submission, refusing_names)
+            ledger.post_event(request, EventClass.INTAKE, submission.instrument or "")
 
     def _send_request(
         self, ledger: LedgerProcess, submission: Submission, refusing_names: tuple[str, ...]

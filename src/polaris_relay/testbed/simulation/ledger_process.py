@@ -3,11 +3,12 @@
 import contextlib
 import copy
 import random
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.event_queue import EventClass, EventQueue, classify_message
 from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole
@@ -25,6 +26,7 @@ from polaris_relay.testbed.simulation.ledger_stores import (
     MemoryRegisterStore,
 )
 from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
+from polaris_relay.testbed.simulation.scheduler import Arguments
 
 _SCRUB_INTERVAL_S = 3.0
 
@@ -99,6 +101,21 @@ class LedgerProcess(BatchHolderProcess):
         """The sites with which it has not been synchronized since its host returned to a snapshot."""
         self.is_attested = False
         self.snapshots: list[HostSnapshot] = []
+        self.events = EventQueue[Callable[[], object]]()
+        """Used only with `cpu_costs`."""
+        self._is_stepping = False
+        self._send_s = self._sync_s = 0.0
+        """Of the last step."""
+
+    def receive_message(self, envelope: Envelope) -> None:
+        event = partial(self._handle_message, envelope)
+        self._queue_event(event, *classify_message(envelope.message), is_message=True)
+
+    def run_event(self, event: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
+        self.post_event(lambda: event(*arguments), EventClass.REQUEST)
+
+    def post_event(self, event: Callable[[], object], event_class: EventClass, flow: str = "") -> None:
+        self._queue_event(event, event_class, flow, is_message=False)
 
     def erase_vote_log(self) -> None:
         """Call this only while the process is down."""
@@ -146,7 +163,49 @@ class LedgerProcess(BatchHolderProcess):
         if self.is_responsive:
             with contextlib.suppress(RetryableError):
                 self._commit_stores(self._scheduler.rng.randint(0, len(self._stores)))
+        self.events, self._is_stepping = EventQueue(), False
         super().crash_process()
+
+    def resume_process(self) -> None:
+        super().resume_process()
+        self._wake_up()
+
+    def _queue_event(
+        self, event: Callable[[], object], event_class: EventClass, flow: str, *, is_message: bool
+    ) -> None:
+        if (self.cpu_costs or self.events) and self.is_running:
+            self.events.add_event(event, event_class, flow, self._scheduler.now, is_message=is_message)
+            self._wake_up()
+        else:
+            self._execute_event(event)
+
+    def _wake_up(self) -> None:
+        if self.events and self.is_responsive and not self._is_stepping:
+            self._is_stepping = True
+            self.events.start_step(self._scheduler.now, finish_s=self._send_s, fixed_s=self._sync_s)
+            self._scheduler.call_at(max(self._busy_time, self._scheduler.now), self._run_step, self.events)
+
+    def _run_step(self, events: EventQueue[Callable[[], object]]) -> None:
+        """As in the production driver, no message leaves before the step's last event and its sync."""
+        now = self._outbox.now = self._scheduler.now
+        if events is not self.events:
+            return  # The process has crashed.
+        if self.is_responsive and (event := events.take_event(now)):
+            self._charge_cpu(event_count=1)
+            event()
+            self._scheduler.call_at(max(self._busy_time, now), self._run_step, events)
+            return
+        if isinstance(self.machine, LedgerCore):
+            self.machine.context.lags.record_queue(events, now)
+        self._scheduler.call_later(self._draw_sync_s(), self._end_step, events, now)
+
+    def _end_step(self, events: EventQueue[Callable[[], object]], sync_start_time: float) -> None:
+        if events is self.events:
+            self._close_step(self._start_count)
+            self._is_stepping = False
+            self._send_s = max(self._busy_time - self._scheduler.now, 0.0)
+            self._sync_s = self._scheduler.now - sync_start_time
+            self._wake_up()
 
     def _create_machine(self, rng: random.Random) -> None:
         config = self.running_config = self.installed_config

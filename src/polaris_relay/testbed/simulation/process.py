@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.ledger.event_queue import EventClass
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Outgoing
 from polaris_relay.protocol.wire import encode_message
 from polaris_relay.testbed.simulation.checker import SafetyChecker
@@ -42,7 +43,7 @@ class Environment:
 
 
 class CpuCosts(NamedTuple):
-    """The time that a process with one core spends. Its later events wait in the order of their arrival."""
+    """The time that a process with one core spends. Its later events wait, at a ledger in an EventQueue."""
 
     event_s: float
     """For each event, and for each message that it sends."""
@@ -138,7 +139,14 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
 
     def update_view(self) -> None:
         network = self._environment.network
-        self.run_event(lambda: self.machine.handle_view(network.compute_view(self.name), self._scheduler.now))
+        self.post_event(
+            lambda: self.machine.handle_view(network.compute_view(self.name), self._scheduler.now),
+            EventClass.CONTROL,
+        )
+
+    def post_event(self, event: Callable[[], object], event_class: EventClass, flow: str = "") -> None:
+        """Like `run_event`. Only a ledger distinguishes the classes."""
+        self.run_event(event)
 
     def run_event(self, event: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
         """Run `event` as part of a step: now, or when a paused process resumes, or never after a crash."""
@@ -218,7 +226,11 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
     def _handle_tick(self) -> None:
         self._tick_machine()
         interval_s = self._environment.tick_interval_s + self._draw_sync_s()
-        self._scheduler.call_later(interval_s, self.create_callback(self._handle_tick))
+        self._scheduler.call_later(interval_s, self._post_tick, self._start_count)
+
+    def _post_tick(self, start_count: int) -> None:
+        if start_count == self._start_count:
+            self.post_event(self._handle_tick, EventClass.CONTROL)
 
     def _tick_machine(self) -> None:
         self.machine.handle_tick(self._scheduler.now)
