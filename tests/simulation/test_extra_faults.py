@@ -90,12 +90,6 @@ def test_schedules_mix_sites_of_one_and_three_ledgers():
     assert any(run_schedule(seed, Scope.COMMIT).counts["mixed_site_sizes"] for seed in range(20))
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        10064,
-        pytest.param(40265, marks=pytest.mark.xfail(strict=True, reason="K650: the last batch takes 64.5 s")),
-    ],
-)
+@pytest.mark.parametrize("seed", [10064, 40265])
 def test_backlog_of_eight_images_passes_a_summit_with_space_for_one(seed):
     assert run_schedule(seed, Scope.SYSTEM, extra_fault=ExtraFault.BACKLOG).violation is None
