@@ -22,12 +22,13 @@ from polaris_relay.security.access import PUBLIC, Principal
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.programs.test_declarations import create_client
+from tests.simulation.test_abandoned_losses import LOST_NAME, lose_sealed_file, wait_for_loss
 from tests.simulation.test_bucket_sites import create_bucket_cluster, wait_for_release  # noqa: F401
 from tests.simulation.test_declarations import seal_rivals_at_two_replicas
 from tests.simulation.test_receipts import create_site_with_image
 from tests.simulation.test_repair import save_images
 from tests.simulation.test_rival_images import wait_for_image
-from tests.simulation.test_sealing import create_cluster, list_manifests
+from tests.simulation.test_sealing import abandon_files, create_cluster, list_manifests, wait_until_saved
 
 
 def run_generator(generator):
@@ -156,6 +157,33 @@ def test_image_is_listed_again_when_a_late_file_arrives(cluster):
     }
     (merged,) = Consumer(cluster).read_arrivals()
     assert merged.is_complete and all(file.is_new for file in merged.files)
+
+
+def test_late_file_is_not_listed_while_the_site_lacks_files_that_the_consumer_has(cluster):
+    """K802."""
+    consumer, submission = Consumer(cluster), cluster.camera.create_submission(ObjectKind.IMAGE)
+    submission.stalled_names = {max(submission.files)}
+    cluster.camera.submit_until_finished(submission)
+    cluster.wait_until(consumer.read_arrivals, "the partial image", timeout_s=700)
+    submission.stalled_names.clear()
+    cluster.scheduler.advance_clock(30.0)
+    first = cluster.ledgers["main-ledger"].batches.find_sequence(submission.key.object_id)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(arrivals, "find_arrived", lambda core: core.holdings.receipts.without_number(first))
+        assert consumer.read_arrivals() == [] and submission.key.object_id in consumer.incomplete_reason
+    (whole,) = consumer.read_arrivals()
+    assert (whole.is_complete, len(whole.files)) == (True, len(submission.files))
+
+
+def test_image_is_complete_once_its_lost_file_is_abandoned():
+    """K870."""
+    cluster, image = lose_sealed_file()
+    wait_for_loss(cluster, image)
+    abandon_files(cluster, image, [LOST_NAME])
+    wait_until_saved(cluster, image, "main-ledger")
+    cluster.scheduler.advance_clock(5.0)
+    (arrival,) = Consumer(cluster).read_arrivals()
+    assert (arrival.is_complete, arrival.missing_files, arrival.abandoned_files) == (True, [], [LOST_NAME])
 
 
 def test_start_and_selection_read_one_manifest_for_each_epoch_of_the_history(cluster, monkeypatch):

@@ -117,6 +117,8 @@ class PageBuilder:
         self._passed: set[SequenceNumber] = set()
         self._file_count = self._manifest_count = self._embargoed_count = 0
         self._has_unread_manifests = False
+        self._examined = EMPTY_SEQUENCES
+        self._waiting_id: str | None = None
 
     @property
     def _is_full(self) -> bool:
@@ -191,13 +193,15 @@ class PageBuilder:
 
     def build_page(self, cursor: ArrivalCursor) -> Generator[None, None, ArrivalPage]:
         """Advances `cursor`."""
-        unseen = find_arrived(self._core) - cursor.examined
+        unseen, self._examined = find_arrived(self._core) - cursor.examined, cursor.examined
         references = unseen & self._core.manifests.references
         unseen -= references
         for epoch in sorted(unseen.epochs):
             yield from self._examine_epoch(epoch, unseen)
         cursor.examined |= SequenceSet.from_numbers(self._passed) | references
         reason = _explain_incompleteness(self._core, cursor, self._now)
+        if reason is None and self._waiting_id is not None:
+            reason = f"the site is fetching earlier files of image {self._waiting_id} again"
         has_more = self._is_full or self._has_unread_manifests
         return ArrivalPage(self._arrivals, encode_cursor(cursor), has_more, reason, self._sequences)
 
@@ -257,12 +261,16 @@ class PageBuilder:
             return True
         if sequence in (hidden_sequences := self._find_hidden_manifests(manifest)):
             return False
-        manifests, missing_names, abandoned_names = self._find_exposure(manifest)
+        manifests, missing_names, abandoned_names, has_first = self._find_exposure(manifest)
         if manifests[0].sequence in hidden_sequences:
             return False
         manifests = [item for item in manifests if item.sequence not in hidden_sequences]
         exposure = manifest.exposure
         held = [item for item in manifests if item.sequence in arrived]
+        if any(item not in held and item.sequence in self._examined for item in manifests):
+            # This line would name files as missing that the consumer has, and no later one would correct it.
+            self._waiting_id = manifest.object_id
+            return False
         new_sequences = [
             item.sequence for item in held if item.sequence in unseen and item.sequence not in self._passed
         ]
@@ -280,7 +288,7 @@ class PageBuilder:
                 program=exposure.program,
                 frame_type=get_frame_type(exposure),
                 submission_id=get_provenance(manifests[0]).submission_id.hex(),
-                is_complete=not missing_names and any(isinstance(item, ImageManifest) for item in manifests),
+                is_complete=has_first and not missing_names,
                 missing_files=sorted(missing_names),
                 abandoned_files=sorted(abandoned_names),
                 files=list(files.values()),
@@ -303,8 +311,11 @@ class PageBuilder:
 
     def _find_exposure(
         self, manifest: CameraManifest
-    ) -> tuple[list[CameraManifest], frozenset[str], frozenset[str]]:
-        """Return the manifests of the same exposure, its missing names and its abandoned names."""
+    ) -> tuple[list[CameraManifest], frozenset[str], frozenset[str], bool]:
+        """Return the manifests of the same exposure, and its missing and abandoned names.
+
+        The last value is whether its ImageManifest is known. The abandonment of a lost file replaces that.
+        """
         if not self._core.contents.has_single_complete_manifest(manifest.sequence):
             contents = self._core.contents.get_contents(manifest.object_key)
             for exposure in (contents, *contents.list_complete_rivals()):
@@ -314,9 +325,11 @@ class PageBuilder:
                         for item in exposure.manifests
                         if isinstance(item, CameraManifest) and item.sequence in sequences
                     ]
-                    return manifests, exposure.missing_names, exposure.abandoned_names
+                    has_first = any(isinstance(item, ImageManifest) for item in exposure.manifests)
+                    return manifests, exposure.missing_names, exposure.abandoned_names, has_first
         abandoned_names = frozenset(manifest.abandoned_files)
-        return [manifest], frozenset(manifest.missing_files) - abandoned_names, abandoned_names
+        missing_names = frozenset(manifest.missing_files) - abandoned_names
+        return [manifest], missing_names, abandoned_names, isinstance(manifest, ImageManifest)
 
     def _describe_files(
         self, manifests: list[CameraManifest], new_sequences: list[SequenceNumber]
