@@ -11,6 +11,8 @@ from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoun
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.supplements import ReprocessRequest, ReprocessState, WithdrawalRequest
 from polaris_relay.model.withdrawals import Withdrawal
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.publication_messages import BatchAdvertisement
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
@@ -192,6 +194,18 @@ def test_release_0_6_cannot_decode_the_manifest_of_a_withdrawal():
     image_id = publish_image(cluster)
     image_ids = image_id, complete_request(cluster, image_id).image_id
     assert [get_batch(cluster, item).manifest.format_version for item in image_ids] == [1, 2]
+
+
+def test_ledger_of_release_0_6_stops_counting_when_it_no_longer_advertises():
+    """K890: after its upgrade it may be a passive replica."""
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_counts={"summit": 3})
+    ledger, now = cluster.ledgers[MAIN], cluster.scheduler.now
+    advertisement = BatchAdvertisement(b"", None, b"", False, False)
+    ledger.receive_message(Envelope("summit-ledger-2", advertisement, now))
+    cluster.scheduler.advance_clock(5.0)
+    assert ledger.machine.publisher.has_old_peer
+    cluster.scheduler.advance_clock(15.0)
+    assert not ledger.machine.publisher.has_old_peer
 
 
 @pytest.mark.parametrize("reason", ["", " \t", "x" * 1001, "two\nlines", "\x1b[2J"])

@@ -41,6 +41,8 @@ class ReplicationPeer(msgspec.Struct):
     partial_evidence_time: float = -math.inf
     """Since it, new commits reach this node through the peer, but an earlier batch may be unknown."""
     advertisement_time: float = -math.inf
+    receive_time: float = -math.inf
+    """When `advertisement` arrived."""
     clock_offset_s: float | None = None
     """The peer's monotonic clock minus this node's."""
 

@@ -60,6 +60,7 @@ logger = logging.getLogger(__name__)
 REPLICATION_MESSAGES = BatchAdvertisement, BatchRequest, BatchTransfer
 _ADVERTISEMENT_INTERVAL_S, _ADVERTISEMENT_BURST_COUNT = 0.5, 8
 _MAX_ADVERTISED_SETS = 64
+_OLD_PEER_TIMEOUT_S = 15.0
 _MAX_STORED_AGES = 1024
 """Of the batches from before its start, a node advertises the ages of at most this many."""
 
@@ -119,7 +120,8 @@ class BatchReplicator(ABC):
         """For a batch that comes without an age. A gateway serves one whose age is unknown as late."""
         self._readouts: ReadoutTracker[SequenceNumber] = ReadoutTracker()
         self._new_batches: list[NewBatch] = []
-        self._deliveries = DeliveryLog(config, batches, offers.ledgers, offers.is_gateway(node_name))
+        self._is_gateway = offers.is_gateway(node_name)
+        self._deliveries = DeliveryLog(config, batches, offers.ledgers, self._is_gateway)
 
     @property
     def known_sequences(self) -> SequenceSet:
@@ -135,8 +137,16 @@ class BatchReplicator(ABC):
 
     @property
     def has_old_peer(self) -> bool:
-        """Whether the last advertisement of any peer was from release 0.6.0."""
-        return any(peer.advertisement.echoed_deliveries is None for peer in self._offers.peers.values())
+        """Whether a peer advertises with release 0.6.0. A ledger that becomes passive stops advertising.
+
+        For a gateway, a silent gateway counts too, because it may return and be given this one's cursors.
+        """
+        offers, min_time = self._offers, self._heartbeat_time - _OLD_PEER_TIMEOUT_S
+        return any(
+            peer.receive_time > min_time or (self._is_gateway and offers.is_gateway(name))
+            for name, peer in offers.peers.items()
+            if peer.advertisement.echoed_deliveries is None
+        )
 
     @property
     def has_pending_work(self) -> bool:
@@ -360,7 +370,7 @@ class BatchReplicator(ABC):
         peer = self._offers.peers.get(source) or self._offers.peers.setdefault(
             source, ReplicationPeer(advertisement)
         )
-        peer.advertisement = advertisement
+        peer.advertisement, peer.receive_time = advertisement, now
         self.monitor.record_message(source, now)
         self._deliveries.handle_advertisement(source, advertisement)
         if self._is_batch_source(source):
