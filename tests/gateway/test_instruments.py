@@ -64,6 +64,28 @@ async def test_stream_and_search_have_only_the_selected_instruments(harness, ins
         assert (await subscriber.fetch_batch("unnamed")).alert_count == 5
 
 
+@pytest.mark.parametrize("instrument", [None, "north"])
+async def test_selection_warns_of_images_that_state_no_instrument(harness, instrument, caplog):
+    """K803."""
+
+    async def read_stream():
+        return [batch async for batch in subscriber]
+
+    options = {"instrument": instrument, "start": "earliest", "follow": False}
+    async with AsyncSubscriber(*harness.access, **options) as subscriber, asyncio.timeout(60):
+        for send_request in (
+            read_stream,
+            subscriber.search_alerts,
+            lambda: subscriber.fetch_light_curve(10, 20),
+            lambda: subscriber.list_images(
+                selection=ImageSelection(instrument=instrument), allow_partial=True
+            ),
+        ):
+            caplog.clear()
+            await send_request()
+            assert ("are not selected: omitted_count=1" in caplog.text) == (instrument is not None)
+
+
 async def test_listing_selects_an_instrument(harness):
     async with AsyncSubscriber(*harness.access) as subscriber:
         with pytest.raises(IncompleteListingError) as error:  # The harness has no ledger.

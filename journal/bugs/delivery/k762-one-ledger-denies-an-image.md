@@ -15,6 +15,9 @@ a later denial is retryable too. `reprocess --withheld` denies a `--reference-id
 
 **Test.** `tests/references/test_unknown_images.py`. Six of its seven cases failed before, and the seventh is the mistyped ID.
 
-**Open.** A ledger that is rebuilding its catalog still answers a lookup with 404. If that holds at every site that a command asks, the command denies
-an image that the relays hold. `tests/references/test_lost_catalogs.py` shows it in the simulator. The fix changes every lookup, and was too broad
-for a frozen release. A ledger of 0.6.0 still answers `reprocess` with 404 during an upgrade.
+**A rebuilding ledger** still answered a lookup with 404, and so did `verify ID` and `reference retire`. `report` and `reference list` accepted its partial catalog. Every such answer now passes
+`check_catalog_complete`. It fails from a ledger's start until its relays have answered and it has read the manifests that were on offer at that moment. It never fails again, so neither continuous
+ingest nor a later death of a relay makes an unknown ID a 503, and no request waits. A gateway's listing and `history.complete` need that state of the summit, which its inventory carries.
+A camera's lookup at the summit is exempt. `tests/references/test_lost_catalogs.py` shows it.
+
+**Cost.** If a ledger restarts while one of its relays is dead, those answers are 503 for a sixth of `deadline_s`. A ledger of 0.6.0 still answers `reprocess` with 404 during an upgrade.

@@ -26,4 +26,5 @@ succeeded without that file.
 for each site (`manifest_merge_ages_s`), and the client asks for it only if a site is unreachable. A flag would not do: the summit can read the site between the query and the status request.
 
 **Cost.** A summit that has merely restarted cannot tell that from a restore, so `fetch` exits with 75 until it has reached the site, after writing the files. So it does with a summit of release 0.6.0.
-The status comes from one ready replica, which need not be the one that answered the query.
+
+The proof first came from any ready replica. The client now asks each summit ledger that has answered it since the query began (`tests/client/test_summit_proof.py`).

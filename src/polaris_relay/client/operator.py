@@ -1,6 +1,7 @@
 """The operator's view of the cluster, through the HTTP API of every site's ledger and relays."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
@@ -78,6 +79,8 @@ class AsyncOperatorClient(AsyncClient):
         self.config = config
         self.connections = ConnectionPool(config, choose_client_name(config, "admin", "reader"))
         self._ledgers = LedgerSelector(config)
+        self._reply_times: dict[str, float] = {}
+        """When each ledger last answered `call_ledger`, on the monotonic clock."""
 
     async def close(self) -> None:
         self.connections.close()
@@ -115,22 +118,31 @@ class AsyncOperatorClient(AsyncClient):
         reason = f"no ledger answers at {', '.join(unreachable_sites)}"
         if summit in unreachable_sites or set(config.processing_sites) <= set(unreachable_sites):
             return reason
+        # Each replica that may have answered the query must have the proof itself.
+        ledgers: list[str | None] = [
+            item
+            for item in config.list_ledgers(summit)
+            if self._reply_times.get(item, -math.inf) >= start_monotonic
+        ]
         try:
-            ages_s = await self.get_merge_ages()
+            replies = [await self.get_merge_ages(item) for item in ledgers or [None]]
         except PolarisError as error:
             return f"{reason}, and the summit's status is unknown: {error}"
         elapsed_s = time.monotonic() - start_monotonic
-        if sites := ", ".join(site for site in unreachable_sites if ages_s.get(site, 0.0) <= elapsed_s):
+        ages_s = {site: min(reply.get(site, 0.0) for reply in replies) for site in unreachable_sites}
+        if sites := ", ".join(site for site, age_s in ages_s.items() if age_s <= elapsed_s):
             return f"{reason}, and the summit has not read the manifests of {sites} since its start"
         return None
 
-    async def get_merge_ages(self) -> dict[str, float]:
-        """Return `SiteStatus.manifest_merge_ages_s` of the summit, which a reader may ask for too."""
+    async def get_merge_ages(self, ledger: str | None = None) -> dict[str, float]:
+        """Return `SiteStatus.manifest_merge_ages_s` of a summit ledger, which a reader may ask for too."""
         request = Request("GET", MANIFEST_MERGES_PATH, timeout_s=self.config.settings.link_timeout_s)
-        return await self.call_ledger(
-            self.config.get_site(SiteRole.SOURCE),
-            lambda ledger: self.connections.request_json(ledger, request, dict[str, float]),
-        )
+
+        def send_request(name: str) -> Awaitable[dict[str, float]]:
+            return self.connections.request_json(name, request, dict[str, float])
+
+        summit = self.config.get_site(SiteRole.SOURCE)
+        return await (send_request(ledger) if ledger else self.call_ledger(summit, send_request))
 
     async def get_ledger_status(self, ledger: str) -> SiteStatus:
         request = Request("GET", "/v1/status", timeout_s=self.config.settings.link_timeout_s)
@@ -145,9 +157,19 @@ class AsyncOperatorClient(AsyncClient):
         hedge_delay_s: float | None = _HEDGE_DELAY_S,
     ) -> T:
         """Run `send_request` on `ledger`, by default on a ready one, and on other replicas if that fails."""
+
+        async def record_reply(name: str) -> T:
+            try:
+                result = await send_request(name)
+            except NotFoundError:
+                self._reply_times[name] = time.monotonic()
+                raise
+            self._reply_times[name] = time.monotonic()
+            return result
+
         first_ledger = ledger or await self.select_ledger(site)
         return await self._ledgers.call_ledger(
-            site, send_request, hedge_delay_s=hedge_delay_s, first_ledger=first_ledger
+            site, record_reply, hedge_delay_s=hedge_delay_s, first_ledger=first_ledger
         )
 
     async def select_ledger(self, site: str) -> str:
@@ -184,9 +206,18 @@ class AsyncOperatorClient(AsyncClient):
         limit: int = MAX_LISTED_OBJECTS,
         *,
         ledger: str | None = None,
+        requires_catalog: bool = False,
     ) -> list[ObjectSummary]:
-        """Return the objects read out between the Unix times `since` and `until`, newest first."""
-        query = {"since": since, "until": until, "limit": limit}
+        """Return the objects read out between the Unix times `since` and `until`, newest first.
+
+        With `requires_catalog`, a ledger that is rebuilding its catalog raises RetryableError.
+        """
+        query = {
+            "since": since,
+            "until": until,
+            "limit": limit,
+            "requires_catalog": 1 if requires_catalog else None,
+        }
         request = Request("GET", f"/v1/objects/{kind}", query, timeout_s=_LISTING_TIMEOUT_S)
         return await self._send_slow_request(site, request, list[ObjectSummary], ledger)
 

@@ -40,7 +40,11 @@ from polaris_relay.gateway_api.alert_search import (
 )
 from polaris_relay.gateway_api.cutout_groups import CUTOUT_GROUP_PATH, decode_cutout_group
 from polaris_relay.gateway_api.image_selection import ImageSelection
-from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, format_instruments
+from polaris_relay.gateway_api.instruments import (
+    INSTRUMENT_PARAMETER,
+    format_instruments,
+    is_unstated_warning,
+)
 from polaris_relay.gateway_api.light_curves import (
     COVERAGE_PATH,
     LIGHT_CURVE_PATH,
@@ -53,7 +57,13 @@ from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alerts import Packet, parse_alert_id
-from polaris_relay.model.errors import InvalidInputError, LimitExceededError, ProtocolError, RetryableError
+from polaris_relay.model.errors import (
+    InvalidInputError,
+    LimitExceededError,
+    PolarisError,
+    ProtocolError,
+    RetryableError,
+)
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.identifiers import NodeRole, validate_identifier
 from polaris_relay.model.times import decode_time, format_time, parse_time
@@ -70,6 +80,7 @@ QueryTime = Union[str, date, "Time"]
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_WARNING_TIMEOUT_S = 10.0
 
 
 class GatewayAccess(NamedTuple):
@@ -554,11 +565,21 @@ class AsyncSubscriber(AsyncClient):
         except msgspec.DecodeError as error:
             raise ProtocolError(f"invalid reply to {path}: {error}") from error
 
+    async def _warn_of_unstated_instruments(self) -> None:
+        """A stream has no warnings of its own, so a replay logs those of the shortest search of its range."""
+        query = {INSTRUMENT_PARAMETER: self._query[INSTRUMENT_PARAMETER], "limit": "1", ALLOW_PARTIAL: "true"}
+        query |= {} if self._start == "earliest" else {"since": self._start}
+        with contextlib.suppress(PolarisError, TimeoutError):  # The stream reports any lasting failure.
+            async with asyncio.timeout(_WARNING_TIMEOUT_S):
+                await self._gateways.fetch_query_result(ALERTS_PATH, query, logs_warning=is_unstated_warning)
+
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
         if self._cursor_file is not None:
             self._cursor_file.acquire_lock()
             await self._sync_cursor_file()
             self._read_cursor_file()  # Another subscriber may have advanced it.
+        if INSTRUMENT_PARAMETER in self._query and self.cursor is None and self._start != "latest":
+            await self._warn_of_unstated_instruments()
         event_stream = self._create_stream(path)
         async with contextlib.aclosing(event_stream.read_events()) as events:
             async for event in events:

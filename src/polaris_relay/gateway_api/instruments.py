@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 
 from polaris_relay.model.errors import InvalidInputError
 
+_UNSTATED_WARNING = "images that state no instrument, as all that release 0.6.0 submitted, are not selected"
 INSTRUMENT_PARAMETER = "instrument"
 MAX_PARAMETER_LENGTH = 4096
 
@@ -15,6 +16,15 @@ InstrumentSelection = frozenset[str] | None
 
 def is_selected(instrument: str | None, selection: InstrumentSelection) -> bool:
     return selection is None or instrument in selection
+
+
+def list_unstated_warnings(image_count: int) -> list[str]:
+    """Return the warning of a selection by instrument that omits `image_count` images without one."""
+    return [f"{_UNSTATED_WARNING}: omitted_count={image_count}"] * (image_count > 0)
+
+
+def is_unstated_warning(warning: str) -> bool:
+    return warning.startswith(_UNSTATED_WARNING)
 
 
 def format_instruments(names: Iterable[str]) -> str:

@@ -15,6 +15,7 @@ from functools import partial
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.ledger.backup_tasks import BackupScheduler
+from polaris_relay.ledger.catalog_rebuild import CatalogRebuild
 from polaris_relay.ledger.clock_records import ClockRecords
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.custodian import Custodian
@@ -51,6 +52,7 @@ from polaris_relay.ledger.stage_records import StageRecords
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.ledger.supplements.withholding import WithheldImages
 from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.ledger.unsealed_exposures import UnsealedExposures
 from polaris_relay.model.api import Milestone, VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -178,6 +180,10 @@ class LedgerCore:
         )
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
         self.pushed = self._custodian.pushed
+        self.rebuild = CatalogRebuild(context, holdings, inventories, offers)
+        self._unsealed = UnsealedExposures(
+            lambda: self.ingest.list_unsealed_exposures() if self.ingest else ()
+        )
         self._inventory_publisher = InventoryPublisher(
             context, manifests, holdings, inventories, images, losses, second_copies, bucket
         )
@@ -484,8 +490,14 @@ class LedgerCore:
         if self.context.role is SiteRole.STANDBY:
             may_seal = is_active and not self.offers.find_unmerged_references()
             self.references.order.order_new_references(self.sequences, may_seal=may_seal)
+        self.rebuild.update_state(now)
         self._inventory_publisher.publish_inventory(
-            self._knowledge, self.pipelines, self.references.order.unordered, now
+            self._knowledge,
+            self.pipelines,
+            self.references.order.unordered,
+            now,
+            is_rebuilding=self.rebuild.reason is not None,
+            unsealed=self._unsealed.find_earliest(self.manifests.images, now),
         )
         self.pipelines.merge_peer_activations()
         for image in self.pins.list_outdated_images(now):

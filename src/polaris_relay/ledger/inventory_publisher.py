@@ -10,6 +10,7 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.custody_messages import Inventory
 from polaris_relay.protocol.object_store_messages import format_bucket_id
@@ -43,6 +44,9 @@ class InventoryPublisher:
         pipelines: PipelineSelector,
         unordered_references: SequenceSet,
         now: float,
+        *,
+        is_rebuilding: bool,
+        unsealed: tuple[Exposure, ...],
     ) -> None:
         reports = self._holdings.reports.values()
         pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
@@ -70,6 +74,8 @@ class InventoryPublisher:
             in_object_store=self._bucket.held,
             offloaded=self._holdings.offloaded,
             bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
+            is_rebuilding=is_rebuilding,
+            unsealed=unsealed,
         )
         self._inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)
 

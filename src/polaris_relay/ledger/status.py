@@ -9,6 +9,7 @@ from polaris_relay.ledger import health_facts
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
+from polaris_relay.ledger.listing_completeness import check_catalog_complete
 from polaris_relay.ledger.summaries import (
     CustodySnapshot,
     get_copy_states,
@@ -28,7 +29,7 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import has_detectors, list_detector_problems
-from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -45,22 +46,10 @@ def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
     return core.milestones.has_reached(key, milestone)
 
 
-def check_bucket_restored(core: LedgerCore, key: ObjectKey) -> None:
-    """Raise RetryableError if `core` has no manifest of `key`, and the site's object store may have one."""
-    site, bucket = core.context.site, core.bucket
-    unrestored = bucket.stored - core.manifests.sequences
-    is_unlisted = core.context.config.sites[site].object_store is not None and not bucket.is_listed
-    if (unrestored or is_unlisted) and not core.manifests.list_sequences(key):
-        raise RetryableError(
-            f"site {site} may have {key} in its object store: "
-            f"unrestored_manifest_count={len(unrestored)} is_listed={bucket.is_listed}"
-        )
-
-
 def raise_unknown_object(core: LedgerCore, key: ObjectKey, *, requires_complete: bool) -> NoReturn:
-    # A camera asks the source site about new IDs, and must not wait for a bucket.
+    # A camera asks the source site about new IDs, and must not wait for a rebuild.
     if core.ingest is None or requires_complete:
-        check_bucket_restored(core, key)
+        check_catalog_complete(core, str(key))
     raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
 
 
@@ -269,8 +258,7 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
         sequences = core.manifests.list_sequences(key) + core.manifests.list_parent_sequences(key)
         sequences += core.contents.get_contents(key).sequences
         if not sequences and not (core.ingest and core.ingest.find_submission(key)):
-            check_bucket_restored(core, key)
-            raise NotFoundError(f"site {core.context.site} knows no image {request.image_id!r}")
+            raise_unknown_object(core, key, requires_complete=True)
         return SequenceSet.from_numbers(sequences)
     if request.since is None:
         return core.manifests.sequences | core.offers.find_unknown_manifests()

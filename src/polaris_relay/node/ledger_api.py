@@ -6,7 +6,12 @@ from aiohttp import web
 
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.ledger.listing_completeness import check_listing_complete, list_pending_exposures
+from polaris_relay.ledger.listing_completeness import (
+    check_catalog_complete,
+    check_listing_complete,
+    has_summit_inventory,
+    list_pending_exposures,
+)
 from polaris_relay.model.announcements import ANNOUNCEMENTS_PATH, Announcement
 from polaris_relay.model.api import (
     MANIFEST_MERGES_PATH,
@@ -147,6 +152,8 @@ class LedgerApi:
             raise InvalidInputError("a gateway of release 0.6.0 would list private images: upgrade it")
         if "requires_complete" in request.query:
             await self._require_all_manifests()
+        if "requires_catalog" in request.query:
+            await self._driver.call_core(lambda core, now: check_catalog_complete(core, f"further {kind}s"))
         return await self._lister.list_objects(request, kind, since, until, limit)
 
     async def _require_all_manifests(self) -> None:
@@ -158,9 +165,13 @@ class LedgerApi:
 
     async def _list_pending_images(self, request: web.Request) -> web.Response:
         stored = await read_json_body(request, SequenceSet)
+        batches = await self._driver.call_core(lambda core, now: core.batches.sequences - stored)
+        await self._driver.wait_until(
+            lambda core: has_summit_inventory(core, batches), _MANIFEST_SYNC_TIMEOUT_S
+        )
         await self._require_all_manifests()
         return create_json_response(
-            await self._driver.call_core(lambda core, now: list_pending_exposures(core, stored))
+            await self._driver.call_core(lambda core, now: list_pending_exposures(core, stored, batches))
         )
 
     async def _get_status(self, request: web.Request) -> web.Response:

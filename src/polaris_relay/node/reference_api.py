@@ -3,10 +3,12 @@
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.ledger.status import check_bucket_restored
+from polaris_relay.ledger.listing_completeness import check_catalog_complete
+from polaris_relay.ledger.status import raise_unknown_object
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.retirement import RetirementReply
 from polaris_relay.model.supplements import ReprocessReply, ReprocessRequest, WithdrawalRequest
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
@@ -25,11 +27,14 @@ class ReferenceApi:
         ]
 
     async def _retire_reference(self, request: web.Request) -> web.Response:
-        reference_id = request.match_info["id"]
-        reply = await self._driver.call_core(
-            lambda core, now: core.retire_reference(reference_id), is_write=True
-        )
-        return create_json_response(reply)
+        key = ObjectKey(ObjectKind.REFERENCE, request.match_info["id"])
+
+        def retire_reference(core: LedgerCore, now: float) -> RetirementReply:
+            if not core.manifests.list_sequences(key):
+                raise_unknown_object(core, key, requires_complete=True)
+            return core.retire_reference(key.object_id)
+
+        return create_json_response(await self._driver.call_core(retire_reference, is_write=True))
 
     async def _reprocess_image(self, request: web.Request) -> web.Response:
         body, image_id = await read_json_body(request, ReprocessRequest), request.match_info["id"]
@@ -56,5 +61,6 @@ def _get_sealer(core: LedgerCore, image_id: str) -> SupplementSealer:
         raise InvalidInputError(
             f"this route is served by the ledgers of the processing sites, not by {core.context.site}"
         )
-    check_bucket_restored(core, ObjectKey(ObjectKind.IMAGE, image_id))
+    if not core.manifests.list_sequences(key := ObjectKey(ObjectKind.IMAGE, image_id)):
+        check_catalog_complete(core, str(key))
     return core.supplements

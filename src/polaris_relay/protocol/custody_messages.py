@@ -10,7 +10,7 @@ from polaris_relay.model.api import DiskHistory, LinkStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
-from polaris_relay.model.manifest import DecodedManifest, DetectorTask, convert_record
+from polaris_relay.model.manifest import DecodedManifest, DetectorTask, Exposure, convert_record
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, StorageFault
@@ -312,6 +312,10 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Objects with a receipt, of which some file is only in the object store."""
     bucket_id: str | None = None
     """The bucket that `in_object_store` describes."""
+    is_rebuilding: bool = False
+    """Whether `manifests` may lack some that the site had before the ledger started."""
+    unsealed: tuple[Exposure, ...] = ()
+    """At the summit: of each program, the earliest science image that is declared and not sealed."""
 
 
 class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -71,7 +71,8 @@ def find_coverage(
         if (yield from _overlaps_region(exposure.footprints, region)):
             exposures.append(exposure)
     warning = f"images without known corners are not listed: omitted_count={unlocated_count}"
-    return exposures, [warning] * (unlocated_count > 0)
+    warnings = yield from sources.warn_of_unstated_instruments(stored, selection, *time_range)
+    return exposures, [warning] * (unlocated_count > 0) + warnings
 
 
 def _read_footprints(sources: SourceReader, image_id: str) -> tuple[str, list[DetectorFootprint]]:

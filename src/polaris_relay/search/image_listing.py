@@ -15,6 +15,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.scheduler import Account, Steps
 from polaris_relay.gateway.state import StoreSnapshot
 from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.gateway_api.instruments import list_unstated_warnings
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, BatchState, FrameType, ImageListing
 from polaris_relay.model.api import BatchInputs, ObjectSummary
 from polaris_relay.model.batch_outcome import BatchOutcome
@@ -97,8 +98,8 @@ class ImageLister:
         limit: int,
         selection: ImageSelection,
         principal: Principal,
-    ) -> tuple[list[ImageListing], bool]:
-        """Return the newest `limit` selected images, and whether a ledger supplied all pending ones."""
+    ) -> tuple[list[ImageListing], bool, list[str]]:
+        """Return the newest `limit` selected images, whether all pending ones are known, and warnings."""
         steps = self._withdrawals.read_withdrawals(snapshot.durable, snapshot.unstored_headers)
         view = _HeaderView(self._directory, snapshot, await account.run_steps(steps))
         if selection == ImageSelection():
@@ -106,21 +107,25 @@ class ImageLister:
                 account, view, since, until, limit, principal
             )
             if not hidden_ids:
-                return page, has_pending
+                return page, has_pending, []
         selected: dict[str, ImageListing] = {}
         examined_ids, has_pending, page_size = set[str](), True, _PAGE_SIZE
+        unstated_ids, unselective = set[str](), msgspec.structs.replace(selection, instrument=None)
         while len(examined_ids) < _MAX_EXAMINED_IMAGES:
             if selection.needs_batch:
-                until = await account.run_steps(self._skip_unselected(view, since, until, selection))
+                until = await account.run_steps(self._skip_unselected(view, since, until, unselective))
             page, hidden_ids, has_answer = await self._list_page(
                 account, view, since, until, page_size, principal
             )
-            visible = (image for image in page if image.image_id not in hidden_ids)
+            visible = [image for image in page if image.image_id not in hidden_ids]
+            if selection.instrument is not None:
+                unstated = (image for image in visible if image.instrument is None)
+                unstated_ids.update(image.image_id for image in unstated if unselective.matches(image))
             selected |= {image.image_id: image for image in visible if selection.matches(image)}
             examined_ids.update({image.image_id for image in page} - hidden_ids)
             has_pending &= has_answer
             if len(selected) >= limit or len(page) < page_size:
-                return list(selected.values())[:limit], has_pending
+                return list(selected.values())[:limit], has_pending, list_unstated_warnings(len(unstated_ids))
             # Listed times are rounded and can be equal, so the pages overlap.
             if (next_until := decode_time(page[-1].readout_time) + _TIME_RESOLUTION_S) < until:
                 until, page_size = next_until, _PAGE_SIZE
@@ -236,7 +241,7 @@ class ImageLister:
         self, account: Account, query: dict[str, float]
     ) -> tuple[list[ObjectSummary], bool]:
         """Return a ledger's images, and whether they are complete. An incomplete list is the fallback."""
-        parameters = {name: value for name, value in query.items() if math.isfinite(value)}
+        parameters = {name: max(value, 0) for name, value in query.items() if math.isfinite(value)}
         parameters["applies_programs"] = 1
         attempts = deque((url, True) for url in self._ledger_urls)
         while attempts:

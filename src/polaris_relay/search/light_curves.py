@@ -118,7 +118,9 @@ class LightCurveSearch:
         points = self._merge_points()
         count = len(unlocated - {key for key, _ in self._points})
         warning = f"exposures without known corners are listed only with a detection: omitted_count={count}"
-        return points, [warning] * (count > 0)
+        selection = query.selection, query.since, query.until
+        warnings = yield from self._sources.warn_of_unstated_instruments(stored, *selection)
+        return points, [warning] * (count > 0) + warnings
 
     def _compute_separations(self, rows: pa.Table) -> Any:
         points = np.column_stack([rows["ra"].to_numpy(), rows["dec"].to_numpy()])

@@ -89,6 +89,8 @@ class AlertScanner:
                 query = dataclasses.replace(query, includes_withdrawn=True)
             yield from self._select_rows(view, rows, query, selector, [], results)
             return
+        selection = query.selection, query.since, query.until
+        results.add_warnings((yield from self._sources.warn_of_unstated_instruments(stored, *selection)))
         coverages = []
         if watchlist is not None:
             coverages.append((yield from coverage.cover_watchlist(watchlist.segments)))

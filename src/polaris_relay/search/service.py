@@ -97,7 +97,7 @@ class QueryService:
         limit = parse_count("limit", query["limit"], MAX_LISTED_IMAGES)
         arguments = *parse_time_range(query), limit, parse_selection(query), claims.principal
         async with self._acquire_account(claims) as account:
-            listings, has_pending = await self._lister.list_images(account, snapshot, *arguments)
+            listings, has_pending, warnings = await self._lister.list_images(account, snapshot, *arguments)
             warning = explain_incompleteness(snapshot.is_current, snapshot.unfetched_count)
             if warning is None and not has_pending:
                 warning = (
@@ -106,10 +106,10 @@ class QueryService:
                 )
             if warning and query.get(ALLOW_PARTIAL) != "true":
                 raise RetryableError(f"the listing would be incomplete: {warning}")
-            headers = {PENDING_HEADER: str(has_pending).lower(), COMPLETE_HEADER: str(not warning).lower()}
-            if warning:
-                headers[WARNING_HEADER] = warning
-            return await account.run_call(lambda: create_json_response(listings, headers=headers))
+            headers = {PENDING_HEADER: str(has_pending).lower()}
+            response = await account.run_call(lambda: create_json_response(listings, headers=headers))
+        _add_headers(response, not warning, [*filter(None, [warning]), *warnings])
+        return response
 
     async def search_cone(
         self, request: web.Request, claims: TokenClaims, query: dict[str, str], snapshot: StoreSnapshot

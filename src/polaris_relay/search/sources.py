@@ -1,6 +1,7 @@
 """The index files and the batches outside the index, behind one interface of row groups."""
 
 import contextlib
+import dataclasses
 from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from pathlib import Path
@@ -18,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.sky_index import Integers
+from polaris_relay.gateway_api.instruments import list_unstated_warnings
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
@@ -74,6 +76,11 @@ class ImageTable:
 
     def get_instrument(self, index: int) -> str | None:
         return self._labels[int(self._label_codes[index])].instrument
+
+    def flag_unstated(self) -> NDArray[np.bool_]:
+        """Return, for each image, whether it is a science image without an instrument."""
+        flags = [item.instrument is None and item.is_science for item in self._labels]
+        return np.asarray(np.array(flags, np.bool_)[self._label_codes])
 
     def find_indexes(self, image_ids: pa.ChunkedArray) -> NDArray[np.int32]:
         encoded = image_ids.combine_chunks().dictionary_encode()
@@ -133,6 +140,20 @@ class SourceReader:
 
     def open_view(self, stored: SequenceSet) -> Steps["StoreView"]:
         return StoreView(self.directory, stored, (yield from self.withdrawals.read_withdrawals(stored)))
+
+    def warn_of_unstated_instruments(
+        self, stored: SequenceSet, selection: BatchSelection, since: float, until: float
+    ) -> Steps[list[str]]:
+        if selection.instruments is None:
+            return []
+        view, count = (yield from self.open_view(stored)), 0
+        unselective = dataclasses.replace(selection, instruments=None)
+        for source in self.list_sources(stored, since, until):
+            yield
+            if (is_omitted := source.images.flag_unstated()).any():
+                is_omitted &= view.flag_selected(source, unselective, since, until)
+                count += int((is_omitted & ~source.images.flag_withdrawn(view.withdrawn)).sum())
+        return list_unstated_warnings(count)
 
     def list_inputs(
         self, stored: SequenceSet, since: float, until: float

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import AsyncIterator, Container
+from functools import partial
 
 import msgspec
 
@@ -82,8 +83,10 @@ def merge_summaries(
 async def list_cluster_objects(
     client: AsyncOperatorClient, kind: ObjectKind, since: float | None = None, until: float | None = None
 ) -> Listing:
-    """List every object that a reachable ledger knows, read out between `since` and `until`."""
-    results = await client.query_sites(lambda site: list_site_objects(client, site, kind, since, until))
+    """List the objects read out between `since` and `until`. A rebuilding ledger counts as unreachable."""
+    results = await client.query_sites(
+        lambda site: list_site_objects(client, site, kind, since, until, requires_catalog=True)
+    )
     return Listing(merge_listings(select_replies(results), list(results)), list_unreachable_sites(results))
 
 
@@ -102,17 +105,30 @@ def merge_listings(listings: dict[str, list[ObjectSummary]], sites: list[str]) -
 
 
 async def list_site_objects(
-    client: AsyncOperatorClient, site: str, kind: ObjectKind, since: float | None, until: float | None
+    client: AsyncOperatorClient,
+    site: str,
+    kind: ObjectKind,
+    since: float | None,
+    until: float | None,
+    *,
+    requires_catalog: bool = False,
 ) -> list[ObjectSummary]:
-    pages = generate_object_pages(client, site, kind, since, until)
+    pages = generate_object_pages(client, site, kind, since, until, requires_catalog=requires_catalog)
     return [summary async for page in pages for summary in page]
 
 
 async def generate_object_pages(
-    client: AsyncOperatorClient, site: str, kind: ObjectKind, since: float | None, until: float | None
+    client: AsyncOperatorClient,
+    site: str,
+    kind: ObjectKind,
+    since: float | None,
+    until: float | None,
+    *,
+    requires_catalog: bool = False,
 ) -> AsyncIterator[list[ObjectSummary]]:
     """Yield the site's objects, newest first. Consecutive pages overlap."""
-    while len(page := await client.list_objects(site, kind, since, until)) == MAX_LISTED_OBJECTS:
+    list_page = partial(client.list_objects, site, kind, since, requires_catalog=requires_catalog)
+    while len(page := await list_page(until)) == MAX_LISTED_OBJECTS:
         yield page
         previous_until, until = until, page[-1].exposure.readout_time + _PAGE_OVERLAP_S
         if until == previous_until:

@@ -1,5 +1,6 @@
 """The night report: images, the on-time share, link outages and the completeness of each site."""
 
+import logging
 import math
 import time
 from collections import Counter, defaultdict
@@ -10,6 +11,7 @@ import msgspec
 from polaris_relay.client.operations.listing import Listing, list_cluster_objects
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway_api.instruments import list_unstated_warnings
 from polaris_relay.health.timeliness import (
     AlertState,
     ImageHealth,
@@ -22,6 +24,8 @@ from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
 from polaris_relay.model.repairs import is_repaired
+
+logger = logging.getLogger(__name__)
 
 REPORTED_PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
 
@@ -75,6 +79,9 @@ async def fetch_report(
     listing = await list_cluster_objects(client, ObjectKind.IMAGE, since, until)
     if instrument:
         names = [instrument] if isinstance(instrument, str) else instrument
+        unstated_count = sum(item.exposure.instrument is None for item in listing.objects)
+        for warning in list_unstated_warnings(unstated_count):
+            logger.warning("%s", warning)
         listing.objects = [item for item in listing.objects if item.exposure.instrument in names]
     reachable_sites = [site for site in client.config.sites if site not in listing.unreachable_sites]
     outages = await client.list_cluster_outages(

@@ -218,7 +218,9 @@ class GatewayPool:
         _, body = await self._race_with_discovery(lambda url: self._read_body(url, path, query))
         return body
 
-    async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> QueryResult:
+    async def fetch_query_result(
+        self, path: str, query: Mapping[str, str], *, logs_warning: Callable[[str], bool] = bool
+    ) -> QueryResult:
         """Return a search, a listing or a batch, and log its warnings. A complete reply is preferred."""
         incomplete_replies: list[tuple[str, aiohttp.ClientResponse, bytes]] = []
 
@@ -248,7 +250,7 @@ class GatewayPool:
         else:
             body = await read_response(url, response)
         warnings = response.headers.getall(WARNING_HEADER, [])
-        for warning in warnings:
+        for warning in filter(logs_warning, warnings):
             logger.warning("%s: %s", url, warning)
         return QueryResult(body, response.headers.get(COMPLETE_HEADER) != "false", warnings, response.headers)
 

@@ -30,8 +30,8 @@ from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.api import Declaration, UploadPlan
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import Manifest, ReferenceManifest
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure, Manifest, ReferenceManifest
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.protocol.ingest_messages import (
     DeclarationReport,
@@ -133,6 +133,17 @@ class IngestCore:
         open_object = self._open_objects.objects.get(key)
         submissions = open_object.submissions.values() if open_object else ()
         return sum(any(name in submission.files for submission in submissions) for name in names)
+
+    def list_unsealed_exposures(self) -> list[Exposure]:
+        """Return the science images without a manifest. One without any file counts for `seal_timeout_s`."""
+        idle_time = self._tick_time - self._context.config.settings.seal_timeout_s
+        return [
+            submission.exposure
+            for key, open_object in self._open_objects.objects.items()
+            if key.kind is ObjectKind.IMAGE and not open_object.contents.is_sealed
+            for submission in open_object.submissions.values()
+            if submission.exposure.is_science and (submission.files or open_object.progress_time > idle_time)
+        ]
 
     def list_stalled_submissions(self) -> list[Submission]:
         """Return the most advanced submission of each unsealed object whose upload has stalled."""
