@@ -19,8 +19,8 @@ THRESHOLD_SIGMA = 5.0
 MIN_RELATIVE_CHANGE = 0.25
 CALIBRATION_STAR_COUNT = 15
 FITS_BLOCK_BYTES = 2880
-UNRELIABLE_FLAGS = 2 | 4 | 8 | 16
-"""Blended, saturated, truncated by the border, or with an incomplete aperture."""
+UNRELIABLE_FLAGS = 4 | 16
+"""Saturated, or with an incomplete aperture. A neighbor's light is in both images, and cancels."""
 OPTIONS = {
     "c": "/dev/null",
     "PARAMETERS_NAME": "columns.param",

@@ -75,8 +75,12 @@ def map_transparency(
 
     The image is scanned only if several stars have alerts for fading, so a clear image costs nothing.
     """
-    is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
-    stars = _find_clouded_stars(difference) if np.count_nonzero(is_faded) >= _MIN_FADED_COUNT else None
+    if detections.reference_flux is None:  # They are another pipeline's.
+        may_be_clouded = match.is_measured
+    else:
+        is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
+        may_be_clouded = bool(np.count_nonzero(is_faded) >= _MIN_FADED_COUNT)
+    stars = _find_clouded_stars(difference) if may_be_clouded else None
     if not (stars or match.flux_variation):
         return None
     y, x = ((np.arange(sample_count) + 0.5) * length / sample_count for length in shape)

@@ -23,6 +23,7 @@ from polaris_subtraction.photometry import Shapes, measure_constant_stars, measu
 from polaris_subtraction.reference_sources import find_reference_sources
 from polaris_subtraction.refinement import refine_difference, subtract_residuals
 from polaris_subtraction.registration import register_and_match
+from polaris_subtraction.relation import relate_to_reference
 from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
@@ -32,8 +33,7 @@ from polaris_subtraction.sensitivity import (
     describe_omissions,
     estimate_limiting_score,
 )
-from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, get_points, get_positions
-from polaris_subtraction.surfaces import Shape
+from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE
 from polaris_subtraction.thresholds import Peaks, Settings, assess_peaks
 from polaris_subtraction.variance import VarianceModel
 
@@ -79,26 +79,6 @@ def _measure_changes(
         reference_distance=distances,
         reference_flux=heights * flux_per_score,
         limiting_flux=limit and limit * flux_per_score,
-    )
-
-
-def _relate_to_reference(detections: Detections, match: Match, shape: Shape, scale: float) -> Detections:
-    """Add the positions in the stored reference, and the flux scale, which is `scale` times the match's."""
-    points = get_points(np.array([detections.x, detections.y], np.float32).T.astype(np.float64))
-    # Resampling keeps the value of a pixel, so it divides the counts of a source by the area ratio.
-    scale *= match.flux_scale / match.pixel_area
-    flux_scales = scale * (match.flux_variation(points) if match.flux_variation else np.ones(len(points)))
-    corners = np.array([0, shape[1], shape[1] + 1j * shape[0], 1j * shape[0]]) - (0.5 + 0.5j)
-    # Rounding below the measurement error keeps the exact positions of images that share a pixel grid.
-    points = np.append(corners, points) - complex(*match.offset.round(2))
-    points = match.resampling_transform(points) if match.resampling_transform else points
-    return replace(
-        detections,
-        reference_x=points[4:].real,
-        reference_y=points[4:].imag,
-        reference_corners=get_positions(points[:4]),
-        flux_scale=flux_scales,
-        typical_flux_scale=scale,
     )
 
 
@@ -148,7 +128,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     error = math.hypot(error, stars.scale_doubt * (changes.flags & AlertFlag.SCALE_UNMEASURED.value).any())
     errors = np.maximum(error, changes.scale_errors)
     detections = replace(detections, flux_scale_error=errors, typical_flux_scale_error=error)
-    return _relate_to_reference(detections, match, science.pixels.shape, scale)
+    return relate_to_reference(detections, match, science.pixels.shape, scale)
 
 
 vars(detect_changes)["validate_parameters"] = _parse_settings  # A worker calls it after the import.
+vars(detect_changes)["measures_relation"] = True  # The relay need not call `measure_relation`.

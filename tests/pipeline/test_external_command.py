@@ -8,6 +8,7 @@ import shutil
 import signal
 import sys
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pyarrow.parquet
@@ -18,17 +19,20 @@ from astropy.table import MaskedColumn, Table
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.extra_fields import parse_declaration
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest, LateFilesManifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest, LateFilesManifest, Provenance
 from polaris_relay.model.pipeline_tables import parse_command_settings
-from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.node.sidecar_collector import assign_sidecars
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.node.sidecar_collector import SidecarCollector, assign_sidecars
 from polaris_relay.pipeline.columns import validate_detections
 from polaris_relay.pipeline.detection_tables import read_detections
 from polaris_relay.pipeline.jobs import FailureKind, Job
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.pipeline.processes import _is_starved
 from polaris_relay.pipeline.worker import run_job
+from polaris_relay.protocol.custody_messages import FilesLost, ShareQuery
+from polaris_relay.protocol.network import Envelope
 from tests.pipeline.frames import (
     assert_detections_match,
     create_stars,
@@ -42,6 +46,7 @@ from tests.polling import wait_until
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "source-extractor" / "compare_sources.py"
 HEADER = "x,y,flux,flux_error\n"
 WRITE_TABLE = f"printf '{HEADER}3,4,50,2\n' > \"$1\""
+KEY = ObjectKey(ObjectKind.IMAGE, "a")
 ROWS = {"x": [3.0, 7.5], "y": [4.0, 1.25], "flux": [50.0, -8.0], "flux_error": [2.0, 1.0]}
 
 
@@ -266,14 +271,13 @@ async def test_worker_is_starved_while_its_program_lacks_processor_time():
 
 
 def create_manifest(kind, counter, *names):
-    key = ObjectKey(ObjectKind.IMAGE, "a")
     entries = tuple(
         FileEntry(
-            FileKey(key, name, counter, bytes(32)), 0, name if name.endswith((".fits", ".fz")) else None
+            FileKey(KEY, name, counter, bytes(32)), 0, name if name.endswith((".fits", ".fz")) else None
         )
         for name in names
     )
-    return kind(sequence=SequenceNumber(1, counter), object_key=key, exposure=Exposure(0), entries=entries)
+    return kind(sequence=SequenceNumber(1, counter), object_key=KEY, exposure=Exposure(0), entries=entries)
 
 
 def test_sidecar_belongs_to_the_file_of_its_stem_or_to_all_and_never_to_a_rival():
@@ -288,3 +292,78 @@ def test_sidecar_belongs_to_the_file_of_its_stem_or_to_all_and_never_to_a_rival(
     assignment = assign_sidecars([first, create_manifest(ImageManifest, 3, "c1.fits", "c1.json")])
     assert len(assignment) == 3
     assert all(item.size == file.size for file, files in assignment.items() for item in files)
+
+
+def create_watched_manifest(kind, epoch, *files):
+    """Each file is (name, modification time, fields of its entry). Its size is that time."""
+    entries = tuple(
+        FileEntry(
+            FileKey(KEY, name, time, bytes(32)),
+            0,
+            origin=FileOrigin(readout_time=time, withheld=fields.pop("withheld", None)),
+            **fields,
+        )
+        for name, time, fields in files
+    )
+    provenance = Provenance(submission_id=b"one")
+    fields = {"object_key": KEY, "exposure": Exposure(0), "entries": entries, "provenance": provenance}
+    return kind(sequence=SequenceNumber(epoch, 1), **fields)
+
+
+def list_sidecars(manifests):
+    assignment = assign_sidecars(manifests).items()
+    return {(file.name, file.size): [(item.name, item.size) for item in files] for file, files in assignment}
+
+
+def test_file_gets_the_newest_version_of_each_sidecar_and_none_of_its_own_name():
+    first_files = [("c1.json", 1, {}), ("c1.fits", 2, {}), ("c1.defects.fits", 3, {"header_names": ("1",)})]
+    late_files = [("c1.json", 4, {}), ("c1.fits", 5, {"detector": "1"})]
+    manifests = [
+        create_watched_manifest(LateFilesManifest, 1, *late_files),
+        *(create_watched_manifest(ImageManifest, epoch, *first_files) for epoch in (2, 3)),
+    ]
+    assert list_sidecars(manifests) == {("c1.fits", 5): [("c1.json", 4), ("c1.defects.fits", 3)]}
+
+
+def test_exposures_of_one_key_get_their_own_sidecars():
+    reuse = {"archived_detector": "1", "withheld": WithheldReason.KEY_REUSED}
+    files = [
+        ("c1.json", 10, {}),
+        ("c1.fits", 11, {"detector": "1"}),
+        ("c1.json", 90, {}),
+        ("c1.fits", 91, reuse),
+    ]
+    assert list_sidecars([create_watched_manifest(ImageManifest, 1, *files)]) == {
+        ("c1.fits", 11): [("c1.json", 10)],
+        ("c1.fits", 91): [("c1.json", 90)],
+    }
+
+
+async def test_full_relay_needs_no_stored_manifest_and_a_lost_sidecar_is_named(pair):
+    manifest = create_watched_manifest(ImageManifest, 1, ("c1.fits", 1, {"detector": "1"}), ("wx.txt", 2, {}))
+    science, sidecar = (entry.file for entry in manifest.entries)
+    store = AsyncMock(**{"list_sequences.return_value": EMPTY_SEQUENCES, "get_path.return_value": None})
+    collector = SidecarCollector("relay", [], store, Mock())
+    collector.handle_message(Envelope("ledger", ShareQuery(1, manifest, (b"", 0)), 0.0))
+    assert await collector.collect_sidecars(science) is None
+    collector.handle_message(Envelope("ledger", FilesLost(manifest.sequence, [sidecar]), 0.0))
+    assert await collector.collect_sidecars(science) == {sidecar: None}
+    reply = run_table(pair, create_script_table(WRITE_TABLE), sidecar_paths=[(sidecar, None)])
+    assert len(get_detections(reply)) == 1
+    assert sum("wx.txt" in problem.reason for problem in reply.result.problems) == 1
+
+
+def test_ordinary_values_of_extra_fields_are_kept(tmp_path):
+    path = tmp_path / "table"
+    path.write_text(f"label,{HEADER}#1,3,4,50,2\n# a comment\nn2,7.5,1.25,-8,1\n")
+    assert read_columns(path, label="string") == ROWS | {"extras.label": [b"#1", b"n2"]}
+    np.savetxt(path, np.transpose([*ROWS.values(), [12, 2**40]]), header=" ".join([*ROWS, "count"]))
+    assert read_columns(path, count="long") == ROWS | {"extras.count": [12, 2**40]}
+    path.write_text(f"count,{HEADER}1.5,3,4,50,2\n")
+    with pytest.raises(InvalidInputError, match="expected a long value"):
+        read_columns(path, count="long")
+    Table(ROWS | {"isStar": [True, False]}).write(path, format="fits", overwrite=True)
+    content = path.read_bytes()
+    index = content.rindex(b"F")
+    path.write_bytes(content[:index] + b"\0" + content[index + 1 :])
+    assert read_columns(path, isStar="boolean")["extras.isStar"] == [1, -1]

@@ -95,7 +95,7 @@ def test_no_limit_is_invented_without_a_zero_point_or_for_a_truncated_detector(t
     ]
     (figure := plot_light_curve(points)).savefig(tmp_path / "curve.svg")
     assert figure.axes[0].get_legend_handles_labels()[1] == [
-        r"\$r: limit, no zero point",
+        r"\$r: limit, depth unknown",
         r"\$r: not searched",
     ]
 

@@ -55,7 +55,7 @@ from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.ledger.unsealed_exposures import UnsealedExposures
 from polaris_relay.model.api import Milestone, VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, LateFilesManifest, Manifest
 from polaris_relay.model.retirement import RetirementReply
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -424,9 +424,12 @@ class LedgerCore:
             for task, result in image_results.by_task.items()
             if result.reason != LOST_FILE_REASON
         }
-        if lost_files and self.context.role is SiteRole.STANDBY:
-            files = [file for file in loss.files if file in lost_files]
-            self.losses.send_loss(SiteRole.PRIMARY, FilesLost(loss.sequence, files))
+        if lost_files:
+            loss = FilesLost(loss.sequence, [file for file in loss.files if file in lost_files])
+            for relay in self.context.config.list_nodes(self.context.site, NodeRole.RELAY):
+                self.context.outbox.send(relay, loss)  # A run may be waiting for a sidecar.
+            if self.context.role is SiteRole.STANDBY:
+                self.losses.send_loss(SiteRole.PRIMARY, loss)
         self.publisher.handle_message(Envelope(self.context.node_name, ProcessResults(results), now), now)
 
     def _record_news(self, now: float) -> None:

@@ -237,6 +237,8 @@ class RelayDriver:
             self.mesh.send(envelope.source, BucketReply(envelope.message.request_id, error=error))
         if self._cutouts is not None:
             self._cutouts.handle_message(envelope)
+        if self._pool is not None:
+            self._sidecars.handle_message(envelope)
         if self._pool is not None and isinstance(notice := envelope.message, ReferenceNotice):
             for file in notice.files:
                 self._pool.prepare_reference(file, self._store.get_usual_path(file), notice.instrument)

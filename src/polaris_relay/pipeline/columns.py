@@ -21,7 +21,7 @@ _IMAGE_SHAPES = {
     "searched_box": (4,),
 }
 """The fields that describe the image, and are no columns."""
-_MAX_UNSEARCHED_BOXES = 16
+MAX_UNSEARCHED_BOXES = 16
 _MAX_OUTSIDE_PIXELS = 32
 """The centroid of a source that the border truncates can lie outside the image."""
 _ALL_FLAGS = sum(AlertFlag)
@@ -91,12 +91,12 @@ def _convert_boxes(values: Any) -> NDArray[np.float64]:
         return np.empty((0, 4))
     if (
         boxes.shape[1:] != (4,)
-        or len(boxes) > _MAX_UNSEARCHED_BOXES
+        or len(boxes) > MAX_UNSEARCHED_BOXES
         or not (boxes[:, :2] < boxes[:, 2:]).all()
     ):
         raise InvalidInputError(
             f"the pipeline returned invalid unsearched_boxes of shape {boxes.shape}: expected up to "
-            f"{_MAX_UNSEARCHED_BOXES} finite rows (x_min, y_min, x_max, y_max), each with a positive area"
+            f"{MAX_UNSEARCHED_BOXES} finite rows (x_min, y_min, x_max, y_max), each with a positive area"
         )
     return boxes
 

@@ -1,10 +1,9 @@
 """Runs a pipeline on each extension of a file pair and packs its detections in a canonical order."""
 
-import dataclasses
 import logging
 from collections.abc import Callable, Mapping
 from functools import cache, partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,7 +32,8 @@ from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
 from polaris_relay.pipeline.masks import MaskDoubts
 from polaris_relay.pipeline.morphology import Mask
 from polaris_relay.pipeline.private_copies import PrivateCopyError
-from polaris_relay.plugin.interface import Detections, Image, Parameters, Pipeline
+from polaris_relay.pipeline.relation import complete_detections
+from polaris_relay.plugin.interface import Parameters, Pipeline
 
 MAX_ALERTS_PER_DETECTOR = 50_000
 _MAX_EXTENSION_ATTEMPTS = 3
@@ -48,15 +48,6 @@ _COLUMN_TYPES = {
 }
 _ROW_FIELDS = [*DETECTION_FIELDS, *_COLUMN_TYPES.items(), ("extension_index", "<i4")]
 _ROW_TYPE, _DETECTION_TYPE = np.dtype(_ROW_FIELDS), np.dtype(DETECTION_FIELDS)
-_REFERENCE_FIELDS = (
-    "reference_x",
-    "reference_y",
-    "reference_corners",
-    "flux_scale",
-    "flux_scale_error",
-    "typical_flux_scale",
-    "typical_flux_scale_error",
-)
 
 Rows = NDArray[np.void]
 
@@ -77,17 +68,6 @@ def _get_declaration(pipeline: Pipeline) -> Declaration:
 def _create_rows(pipeline: Pipeline, row_count: int) -> Rows:
     extra_fields = list_row_fields(_get_declaration(pipeline))
     return np.zeros(row_count, [*_ROW_FIELDS, *extra_fields] if extra_fields else _ROW_TYPE)
-
-
-def _call_pipeline(
-    pipeline: Pipeline, science: Image, reference: Image, parameters: Parameters
-) -> Detections:
-    if science.pixels.shape == reference.pixels.shape or hasattr(pipeline, "accepts_any_reference_shape"):
-        return pipeline(science, reference, parameters)
-    detections = pipeline(science, register_reference(science, reference), parameters)
-    # These columns describe the resampled reference, to which the file's WCS and zero point do not apply.
-    unknown_fields: dict[str, Any] = dict.fromkeys(_REFERENCE_FIELDS)
-    return dataclasses.replace(detections, **unknown_fields)
 
 
 def _calibrate_detections(
@@ -158,15 +138,26 @@ def _process_extension(
 ) -> _ExtensionResult:
     doubts: list[MaskDoubts] = []
     science, reference = files.read_images(index, doubts)
+    has_one_shape = science.pixels.shape == reference.pixels.shape
+    needs_registration = not (has_one_shape or hasattr(pipeline, "accepts_any_reference_shape"))
     try:
-        detections = _call_pipeline(pipeline, science, reference, parameters)
+        reference = register_reference(science, reference) if needs_registration else reference
+        detections = pipeline(science, reference, parameters)
     except PrivateCopyError:
         raise
     except (RetryableError, ConfigError) as error:
         # As a fault of the relay, it would be retried without a limit and delay the whole batch.
         raise RuntimeError(error) from error
     valid = validate_detections(detections, _get_declaration(pipeline))
-    check_positions(columns := valid.columns, science.pixels.shape)
+    check_positions(valid.columns, science.pixels.shape)
+    del science, reference  # The pipeline may have overwritten them.
+    relation_warning = None
+    if not hasattr(pipeline, "measures_relation"):
+        is_registered = needs_registration or getattr(pipeline, "registers_reference", False)
+        valid, relation_warning = complete_detections(
+            valid, *files.read_images(index), had_registered_reference=is_registered
+        )
+    columns = valid.columns
     rows = _create_rows(pipeline, len(columns["x"]))
     for field, name in (
         ("x", "x"),
@@ -179,11 +170,17 @@ def _process_extension(
         rows[field] = columns[name]
     rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
     rows["flags"] = columns.get("flags", 0)
-    is_lossy = _flag_lossy_alerts(columns, doubts, science.pixels.shape == reference.pixels.shape)
+    is_lossy = _flag_lossy_alerts(columns, doubts, has_one_shape)
     rows["flags"][is_lossy] |= AlertFlag.LOSSY_PIXELS.value
     warning = detections.warning and str(detections.warning)[:MAX_REASON_LENGTH]
     problems, footprint = _calibrate_detections(files, index, valid, rows)
-    warnings = *(doubt.warning for doubt in doubts), warning, *problems
+    warnings = (
+        *getattr(pipeline, "warnings", ()),
+        *(doubt.warning for doubt in doubts),
+        warning,
+        relation_warning,
+        *problems,
+    )
     return _ExtensionResult(rows, tuple(filter(None, warnings)), footprint)
 
 

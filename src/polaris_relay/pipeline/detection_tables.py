@@ -1,5 +1,6 @@
 """Reads the table that an external program has written. Its content gives the format, not its name."""
 
+import contextlib
 import csv
 import io
 from collections.abc import Callable, Iterator, Sequence
@@ -32,9 +33,21 @@ _FIELDS_BY_COLUMN = {name: name for name in (*_REQUIRED_COLUMNS, *_OPTIONAL_COLU
 }
 _BOOLEANS = dict.fromkeys(("true", "t", "1"), True) | dict.fromkeys(("false", "f", "0"), False)
 _NULL_TEXTS = ("", "na", "nan", "null", "none")
+_MAX_EXACT_FLOAT = 2**53
+
+
+def _parse_long(text: str) -> int:
+    """pandas writes `12.0` beside a null, and numpy.savetxt writes `1.2e+01`."""
+    with contextlib.suppress(ValueError):
+        return int(text.removesuffix(".0"))
+    if not (value := float(text)).is_integer() or abs(value) > _MAX_EXACT_FLOAT:
+        raise ValueError(text)
+    return int(value)
+
+
 _PARSERS: dict[ExtraType, Callable[[str], object]] = {
     ExtraType.BOOLEAN: lambda text: _BOOLEANS[text.lower()],
-    ExtraType.LONG: lambda text: int(text.removesuffix(".0")),  # pandas writes this beside a null.
+    ExtraType.LONG: _parse_long,
     ExtraType.FLOAT: float,
     ExtraType.DOUBLE: float,
 }
@@ -98,10 +111,13 @@ def _open_fits(content: bytes) -> tuple[list[str], _ColumnReader]:
     matching = [hdu for hdu in hdus if _has_required_columns(hdu.columns.names)]
     if len(matching) > 1 or not hdus:
         raise ValueError(f"the FITS file has {len(matching)} tables of detections: expected 1")
-    table = Table.read((matching or hdus)[-1], unit_parse_strict="silent", character_as_bytes=False)
+    table = Table.read(hdu := (matching or hdus)[-1], unit_parse_strict="silent", character_as_bytes=False)
 
     def read_column(index: int, value_type: ExtraType) -> Any:
         column = np.ma.asarray(table.columns[index].data)
+        if column.dtype.kind == "b":  # astropy reads the null, a zero byte, as false (FITS 4.0, 7.3.3.1).
+            stored = hdu.data.view(np.ndarray)[hdu.data.dtype.names[index]]
+            return np.ma.masked_where(stored == 0, column) if hdu.columns[index].format[-1] == "L" else column
         return [text and text.rstrip() for text in column.tolist()] if column.dtype.kind in "SU" else column
 
     return table.colnames, read_column
@@ -118,6 +134,19 @@ def _parse_header(line: str) -> tuple[list[str], str]:
     return [
         name.strip().strip('"') for name in line.lstrip("# ").split(delimiter.strip(" ") or None)
     ], delimiter
+
+
+def _is_comment(line: str, names: Sequence[str], delimiter: str) -> bool:
+    """A line that starts with `#` is a row if it has every column, with numbers in the required ones."""
+    if line[0] != "#":
+        return False
+    try:
+        for name, text in zip(names, next(_split_lines([line], delimiter)), strict=True):
+            if name.lower() in _REQUIRED_COLUMNS:
+                float(text)
+    except (csv.Error, ValueError):
+        return True
+    return False
 
 
 def _open_text(content: bytes) -> tuple[list[str], _ColumnReader]:
@@ -137,7 +166,8 @@ def _open_text(content: bytes) -> tuple[list[str], _ColumnReader]:
     names, delimiter = _parse_header(lines[header_index])
     if not _has_required_columns(names):
         return names, lambda index, value_type: []
-    rows = list(_split_lines([line for line in lines[header_index + 1 :] if line[0] != "#"], delimiter))
+    body = [line for line in lines[header_index + 1 :] if not _is_comment(line, names, delimiter)]
+    rows = list(_split_lines(body, delimiter))
     for number, row in enumerate(rows, 1):
         if len(row) != len(names):
             raise ValueError(f"row {number} has {len(row)} values and the header has {len(names)}")

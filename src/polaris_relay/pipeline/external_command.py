@@ -23,6 +23,7 @@ from polaris_relay.pipeline.builtin import register_reference
 from polaris_relay.pipeline.detection_tables import read_detections
 from polaris_relay.pipeline.inputs import FilePair
 from polaris_relay.pipeline.private_copies import (
+    PrivateCopy,
     PrivateCopyError,
     convert_copy_errors,
     create_private_directory,
@@ -49,15 +50,20 @@ def find_program(settings: CommandSettings) -> str:
 
 
 class CommandPipeline:
-    """The Pipeline of one job. `sidecars` has the verified content of each sidecar by name."""
+    """The Pipeline of one job. `sidecars` has each one's verified content by name, or None if it is lost."""
 
     accepts_any_reference_shape = True
 
-    def __init__(self, settings: CommandSettings, files: FilePair, sidecars: Mapping[str, bytes]) -> None:
+    def __init__(
+        self, settings: CommandSettings, files: FilePair, sidecars: Mapping[str, bytes | None]
+    ) -> None:
         self._settings, self._files, self._sidecars = settings, files, sidecars
         self._program = find_program(settings)
         self.extra_fields = parse_declaration(settings.extra_fields)
         placeholders = settings.placeholders
+        self.registers_reference = "reference_image" in placeholders
+        lost_names = ", ".join(name for name, content in sidecars.items() if content is None)
+        self.warnings = [lost_names and f"the program ran without the unreachable sidecar {lost_names:.400}"]
         for role, file in (("science", files.science), ("reference", files.reference)):
             needs_selection = len(file.science_hdus) > 1 and (role == "science" or role in placeholders)
             if needs_selection and placeholders.isdisjoint((f"{role}_hdu", f"{role}_image")):
@@ -91,10 +97,12 @@ class CommandPipeline:
         for name in ("science", "reference", "output"):
             paths[name].parent.mkdir()
         for name, content in self._sidecars.items():
-            paths["science"].with_name(name).write_bytes(content)
+            if content is not None:
+                paths["science"].with_name(name).write_bytes(content)
         for name, file in (("science", files.science), ("reference", files.reference)):
             if name in placeholders:
-                os.link(file.path, paths[name])  # The extensions of a mosaic share the job's copy.
+                assert isinstance(file.path, PrivateCopy)
+                paths[name].write_bytes(file.path.read_data())
         if "science_image" in placeholders:
             _write_image(science, paths["science_image"])
         if "reference_image" in placeholders:

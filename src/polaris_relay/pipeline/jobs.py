@@ -61,7 +61,8 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     """Adds the reference to the worker's cache. The science file is not read."""
     keeps_reference: bool = False
     """The reference recurs, so the worker caches it. Otherwise the job consumes a cached one."""
-    sidecar_paths: list[tuple[FileKey, str]] = []
+    sidecar_paths: list[tuple[FileKey, str | None]] = []
+    """The path of a lost sidecar is None."""
 
     @property
     def runs_pipeline(self) -> bool:

@@ -188,7 +188,7 @@ class WorkerPool:
         reference_path: Path,
         order: Order,
         science_copy_path: Path | None = None,
-        sidecar_paths: Mapping[FileKey, Path] = {},
+        sidecar_paths: Mapping[FileKey, Path | None] = {},
     ) -> DetectorResult:
         """Return the result of `task`, which is FAILED for an unusable file or after MAX_ATTEMPTS crashes.
 
@@ -204,7 +204,7 @@ class WorkerPool:
             science_copy_path=str(science_copy_path) if science_copy_path else None,
             is_footprint_only=task.is_footprint_only,
             keeps_reference=task.reference.digest in self._used_references,
-            sidecar_paths=[(file, str(path)) for file, path in sidecar_paths.items()],
+            sidecar_paths=[(file, str(path) if path else None) for file, path in sidecar_paths.items()],
         )
         if self._has_cache:
             self._used_references[task.reference.digest] = True

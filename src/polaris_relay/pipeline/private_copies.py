@@ -44,14 +44,14 @@ class PrivateCopy(os.PathLike[str]):
     """The path of a file `name` with `read_data()`. It is written on first use, and deleted with `stack`."""
 
     def __init__(self, name: str, read_data: Callable[[], bytes | mmap.mmap], stack: ExitStack) -> None:
-        self._name, self._read_data, self._stack = name, read_data, stack
+        self._name, self.read_data, self._stack = name, read_data, stack
         self._path: Path | None = None
 
     def __fspath__(self) -> str:
         if self._path is None:
             with convert_copy_errors(self._name):
                 directory = create_private_directory(self._stack)
-                (directory / self._name).write_bytes(self._read_data())
+                (directory / self._name).write_bytes(self.read_data())
             self._path = directory / self._name
         return str(self._path)
 

@@ -58,7 +58,10 @@ def _select_pipeline(job: Job, files: FilePair) -> Pipeline:
         return _get_pipeline(job.task.pipeline_id)
     from polaris_relay.pipeline.external_command import CommandPipeline
 
-    sidecars = {file.name: read_verified_file(file, path) for file, path in job.sidecar_paths}
+    sidecars = {
+        file.name: None if path is None else read_verified_file(file, path)
+        for file, path in job.sidecar_paths
+    }
     return CommandPipeline(settings, files, sidecars)
 
 

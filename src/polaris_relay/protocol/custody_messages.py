@@ -385,7 +385,7 @@ class ManifestDelivery(Message, frozen=True):
 
 
 class FilesLost(Message, frozen=True):
-    """Summit to standby to primary ledger: do not delay the batch for these files of an unsaved image."""
+    """Summit to standby to primary ledger, and on to their relays: do not delay the batch for these files."""
 
     sequence: SequenceNumber
     files: list[FileKey]

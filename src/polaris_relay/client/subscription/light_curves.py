@@ -65,7 +65,9 @@ def plot_light_curve(light_curve: "Table | list[LightCurvePoint]", title: str = 
         label, color = f"{band}: {status.replace('_', ' ')}".replace("$", r"\$"), f"C{bands.index(band)}"
         if not is_calibrated:
             marker = {PointStatus.DETECTED: "*", PointStatus.LIMIT: "|"}.get(PointStatus(status), "x")
-            label += ", no zero point" * (status != PointStatus.NOT_SEARCHED)
+            label += {PointStatus.DETECTED: ", no zero point", PointStatus.LIMIT: ", depth unknown"}.get(
+                PointStatus(status), ""
+            )
             transform = axes.get_xaxis_transform()
             axes.plot(times, [0.02] * len(times), marker, color=color, label=label, transform=transform)
         elif status == PointStatus.DETECTED:
