@@ -5,3 +5,6 @@ from polaris_relay.pipeline.plugin import Detections, Image, Parameters
 
 def detect_no_changes(science: Image, reference: Image, parameters: Parameters) -> Detections:
     return Detections(x=[], y=[], flux=[], flux_error=[])
+
+
+vars(detect_no_changes)["measures_relation"] = True  # The relay would otherwise register the images.

@@ -9,7 +9,7 @@ from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.submissions import Wait, WaitState
 from polaris_relay.model.supplements import Comparison, ReprocessRequest, WithheldAction
 from polaris_relay.protocol.custody_messages import ComparisonReply, ManifestDelivery
@@ -360,3 +360,14 @@ def test_emptied_and_isolated_summit_seals_a_file_that_is_older_than_its_journal
     cluster.cut_links()
     image.wait_until_saved(file)
     assert image.get_entry(file).detector and not image.get_entry(file).origin.withheld
+
+
+def test_sidecar_that_is_rewritten_before_the_seal_is_sealed_in_its_newest_version():
+    """A pipeline run starts with the first manifest."""
+    cluster, image = create_image()
+    first = image.deliver_file(NAMES[0], file_count=2)
+    old, new = (image.deliver_file("1.json", file_count=2) for _ in range(2))
+    second = image.deliver_file(NAMES[1], file_count=2)
+    image.wait_until_saved(first, old, new, second)
+    (manifest,) = (item for item in list_manifests(cluster, image) if isinstance(item, ImageManifest))
+    assert {entry.file for entry in manifest.entries} == {first, new, second}

@@ -11,6 +11,9 @@
 | K815 | No batch while a sidecar's only copy was on a dead host. | The summit's loss report ended only the wait for science files. | Ledgers pass it to their relays. The program runs without the sidecar, and the batch says so. |
 | K816 | A row whose label starts with `#` vanished, a logical null became false, and `1.2e+01` was no integer. | The readers. | A `#` line with every column and numbers in the required ones is a row. The stored bytes give the null. An exact integer may have any notation. |
 
+**Wrong guess.** The order of the manifests explained only the supersession. A manifest has each name once, so the rewritten sidecar followed in a second one, after the run had started.
+The first manifest now takes the newest version (`tests/simulation/test_keyed_images.py`).
+
 **Rejected.** Failing the detectors of a lost sidecar, as for a lost science file: one telemetry file would cost every alert of the image, although most programs read no sidecar.
 
 **Cost.** A mosaic's file is written once for each extension, and not once for the job.

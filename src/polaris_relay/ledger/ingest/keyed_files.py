@@ -77,6 +77,20 @@ def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
             processed.add(detector)
 
 
+def select_versions(assignments: dict[str, Assignment]) -> dict[str, str]:
+    """Return the label of one version by name: the first of a science file, and the newest of a sidecar.
+
+    If a detector has several files, the newest sidecar may be another exposure's, so the first is taken.
+    """
+    detectors = [item.detector for item in assignments.values() if item.detector is not None]
+    is_one_exposure = len(detectors) == len(set(detectors))
+    labels: dict[str, str] = {}
+    for label in assignments:
+        if is_one_exposure or get_file_name(label) not in labels:
+            labels[get_file_name(label)] = label
+    return labels
+
+
 def list_counted_labels(entries: Iterable[FileEntry]) -> set[str]:
     return set(map(_format_label, map_counted_files(entries).values()))
 

@@ -22,6 +22,7 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ObjectContents
+from polaris_relay.ledger.ingest.keyed_files import select_versions
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
 from polaris_relay.ledger.ingest.programs import copy_program, select_sealed_labels
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
@@ -244,11 +245,11 @@ class Sealer:
             submission, [label for label in submission.assignments if label in unsealed]
         )
         # A manifest has each name once. A further version of a name follows in the next one.
-        new_files = {submission.files[label].name: submission.files[label] for label in reversed(labels)}
+        versions = select_versions({label: submission.assignments[label] for label in labels})
         files = {
             label: file
             for label, file in submission.files.items()
-            if label in contents.entries or new_files.get(file.name) == file
+            if label in contents.entries or versions.get(file.name) == label
         }
         submission = replace(submission, files=files)
         missing_names, abandoned_names = list_absent_names(contents, submission)
