@@ -14,6 +14,7 @@ from polaris_relay.protocol.custody_messages import (
 )
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT
+from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from tests.simulation.test_own_files import NAMES, create_host, create_rival, upload_once
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links
 from tests.simulation.test_small_disks import count_files, create_cluster, limit_capacity
@@ -70,6 +71,13 @@ def test_orphans_expire_at_every_site_after_the_retention(monkeypatch):
     queries = cluster.network.add_filter(OrphanQuery)
     cluster.scheduler.advance_clock(40.0)
     assert not queries.withheld
+
+
+def test_retention_counts_from_the_write_of_an_orphan(monkeypatch):
+    monkeypatch.setattr(MemoryFileStore, "get_unlisted_age_s", lambda store, key: orphans.RETENTION_S)
+    cluster = create_cluster()
+    aborted_files, _ = retake_exposure(cluster, "main")
+    cluster.wait_until(lambda: not count_files(cluster, "main", aborted_files), "the deletion", 90.0)
 
 
 @pytest.mark.parametrize("is_retaken", [True, False])

@@ -280,8 +280,11 @@ class Evictor:
         if holdings.unclaimed:
             holdings.unclaimed &= self._find_unclaimed()
         absent, self._absent = self._absent & holdings.unclaimed, EMPTY_SEQUENCES
-        for relay in holdings.reports if absent else ():
-            self._context.outbox.send(relay, EvictionNotice(absent))
+        # A query ends the record at a relay without a share, and the owner's record may die with the owner.
+        evicted = holdings.evicted - holdings.stored if self._replicas.is_active else EMPTY_SEQUENCES
+        for relay, report in holdings.reports.items():
+            if unrecorded := absent | (evicted - report.claims.evicted):
+                self._context.outbox.send(relay, EvictionNotice(unrecorded))
         if not self._unqueried and not self._running_query_count:
             self._unqueried = holdings.unclaimed - absent
         self._unqueried &= holdings.unclaimed

@@ -33,6 +33,7 @@ from polaris_relay.storage.files.chunk_cache import join_parts
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.direct_io import LARGE_FILE_BYTES, MIN_DIRECT_BYTES
+from polaris_relay.storage.files.file_index import IndexEntry
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.memory_copies import MemoryCopy
 from polaris_relay.storage.files.partial_file import ChunkWrite
@@ -112,6 +113,7 @@ class FileStore:
         self._cache = self._store.forwarding_cache
         self._unsynced = self._store.unsynced
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
+        self._taken_entries: dict[ObjectKey, list[IndexEntry]] = {}
         self._unwritten_bytes: dict[ObjectKey, int] = {}
         self._tasks = TaskSet(is_essential=True)
 
@@ -183,7 +185,12 @@ class FileStore:
         Confirmations and the background audit examine objects, so every indexed one recurs. No I/O.
         """
         unlisted = self._store.unlisted_files
-        return {key: unlisted.pop(key) for key in list(unlisted)}
+        taken = self._taken_entries = {key: unlisted.pop(key) for key in list(unlisted)}
+        return {key: sorted({entry.get_file(key) for entry in entries}) for key, entries in taken.items()}
+
+    def get_unlisted_age_s(self, key: ObjectKey) -> float:
+        """Return the time since the last write of the object's files in the last `take_unlisted_files`."""
+        return max(time.time() - max(entry.mtime_ns for entry in self._taken_entries[key]) / 1e9, 0.0)
 
     async def write_chunks(self, writes: Sequence[ChunkWrite], *, is_copy: bool = False) -> list[FileCustody]:
         """Verify and store each chunk, and return every block now held. A failure is a refusal, not an error.

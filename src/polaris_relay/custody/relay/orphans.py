@@ -31,6 +31,8 @@ RETENTION_S = 86_400.0
 """Leaves an operator a day to copy the files of an exposure that its camera has given up."""
 LOW_SPACE_RETENTION_S = 5.0
 """Most files have their manifest by then, and need no query."""
+_MIN_QUERY_INTERVAL_S = 60.0
+"""For an old file that a ledger keeps, and that the store finds again."""
 _SCAN_INTERVAL_S = 2.0
 _MAX_CANDIDATE_OBJECTS = 4096
 _MAX_QUERIED_OBJECTS = 32
@@ -41,6 +43,12 @@ _MAX_FILES_PER_OBJECT = 256
 class _Candidate(NamedTuple):
     files: frozenset[FileKey]
     discovery_time: float
+    age_s: float
+    """Of the newest file at `discovery_time`, so that a restart does not start the retention again."""
+
+    def is_due(self, retention_s: float, now: float) -> bool:
+        wait_s = max(retention_s - self.age_s, min(retention_s, _MIN_QUERY_INTERVAL_S))
+        return now >= self.discovery_time + wait_s
 
 
 class OrphanCollector:
@@ -99,13 +107,13 @@ class OrphanCollector:
             return
         self._candidates.pop(key, None)
         if files and len(self._candidates) < _MAX_CANDIDATE_OBJECTS:
-            self._candidates[key] = _Candidate(files, now)
+            self._candidates[key] = _Candidate(files, now, self._store.get_unlisted_age_s(key))
 
     def _send_query(self, now: float) -> None:
         low_bytes = REFILL_SPACE_MULTIPLE * get_reserved_bytes(self._store.capacity_bytes)
         retention_s = LOW_SPACE_RETENTION_S if self._store.free_bytes < low_bytes else RETENTION_S
-        oldest = itertools.islice(self._candidates.items(), _MAX_QUERIED_OBJECTS)
-        self._queried = {key: item.files for key, item in oldest if now >= item.discovery_time + retention_s}
+        due = ((key, item.files) for key, item in self._candidates.items() if item.is_due(retention_s, now))
+        self._queried = dict(itertools.islice(due, _MAX_QUERIED_OBJECTS))
         if self._queried:
             self._query_id, self._deadline = self._rng.getrandbits(63), now + ORPHAN_QUERY_TIMEOUT_S
             self._pending_ledgers = set(self._ledgers)

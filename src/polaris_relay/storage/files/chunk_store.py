@@ -38,7 +38,7 @@ from polaris_relay.storage.files.digests import (
 from polaris_relay.storage.files.direct_io import limit_device_queue
 from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.faults import FaultLog
-from polaris_relay.storage.files.file_index import FileIndex
+from polaris_relay.storage.files.file_index import FileIndex, IndexEntry
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.locks import FileLocks
 from polaris_relay.storage.files.manifest_files import ManifestFiles
@@ -85,7 +85,7 @@ class ChunkStore:
         self.manifests = ManifestFiles(self.layout)
         self.index = FileIndex(self.layout, stale_marker_path)
         self.unindexed = UnindexedFiles(self.layout, self.index)
-        self.unlisted_files: dict[ObjectKey, list[FileKey]] = {}
+        self.unlisted_files: dict[ObjectKey, list[IndexEntry]] = {}
         """For each object that was examined recently, the files that no confirmed manifest lists."""
         self.complete = CompleteFiles(self.layout, self.index, self.unindexed, self.counters)
         self.presence = PresenceChecker(self.layout, self.index, self.partials, self.transit)

@@ -7,6 +7,8 @@ Invariants:
   entry revokes the claims of that row.
 - The stored claims are trusted only if the marker file exists. The marker is deleted, which a full disk
   permits, when a revocation cannot be committed.
+- The marker has the number of commits with a revocation, and is written before a revoked file is deleted. A
+  catalog with a lower number has lost commits, as SQLite does without an error if its log is corrupt.
 - A read-only file system records nothing, so there the stale marker is created, on another file system. No
   stored row is trusted if that marker exists at start-up.
 - Lock order: a FileLock, `_database_mutex`, `_mutex`. Only a cache miss waits for a commit's sync.
@@ -33,7 +35,7 @@ from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.records import T, decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule
-from polaris_relay.runtime.durable import sync_directory, write_atomically
+from polaris_relay.runtime.durable import open_descriptor, sync_directory, write_atomically
 from polaris_relay.storage.database import Database, DatabaseLostError
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.manifest_files import scan_manifests
@@ -49,6 +51,7 @@ _MAX_CACHED_ENTRIES = 24_000
 """They take about 7 MB."""
 _MIN_ROW_ENTRIES, _MAX_ROW_ENTRIES = 48, 6000
 """A row counts within these limits, so the cache has 4 to 500 rows."""
+_MARKER_BYTES = 8
 _INVALID_MTIME_NS = -1
 """Marks an entry whose file has failed a read. No path matches it, so each look-up reads the file again."""
 
@@ -83,6 +86,7 @@ class Summary(msgspec.Struct, frozen=True):
     """The relay to which the rules of `claims` assign these files. Absent up to release 0.5.0."""
     may_have_unindexed_files: bool = False
     """From a rebuild until every file on the disk has an entry. `used_bytes` omits the others."""
+    revoking_commit_count: int = 0
 
 
 class Confirmation(NamedTuple):
@@ -131,6 +135,7 @@ class FileIndex:
         self._dirty_rows: dict[ObjectKey, ObjectRow] = {}
         self._suspended_keys: list[ObjectKey] = []
         self._revocation_count = self._committed_revocation_count = 0
+        self._marked_commit_count = self._read_marker()
         self._database = self._open_database()
         stored = self._query_records(Summary, "summary")
         if stored:
@@ -141,7 +146,10 @@ class FileIndex:
         elif self._has_stale_marker:
             logger.warning("reading every file again, because %s was read-only", layout.root)
             self._rebuild()
-        elif not layout.catalog_marker_path.exists():
+        elif (
+            self._marked_commit_count is None
+            or self._marked_commit_count > self.summary.revoking_commit_count
+        ):
             self.summary = replace(self.summary, claims=ShareClaims(evicted=self.summary.claims.evicted))
 
     def get_entry(self, file: FileKey, is_alternate: bool) -> IndexEntry | None:
@@ -322,7 +330,10 @@ class FileIndex:
             ]
             self._cached_rows.update(self._dirty_rows)  # This measures the rows that have grown.
             self._dirty_rows.clear()
-            summary, revocation_count = self.summary, self._revocation_count
+            if (revocation_count := self._revocation_count) > self._committed_revocation_count:
+                commit_count = self.summary.revoking_commit_count + 1
+                self.summary = replace(self.summary, revoking_commit_count=commit_count)
+            summary = self.summary
         for row in rows:
             if row.entries or row.sequences or row.lost_files:
                 self._database.write(
@@ -337,11 +348,21 @@ class FileIndex:
             self._written_summary = summary
         self._database.commit()
         self._committed_revocation_count = revocation_count
-        if not self._layout.catalog_marker_path.exists():
-            self._layout.catalog_marker_path.touch()
+        marker_path = self._layout.catalog_marker_path
+        if summary.revoking_commit_count != self._marked_commit_count or not marker_path.exists():
+            with open_descriptor(marker_path, os.O_WRONLY | os.O_CREAT) as descriptor:
+                os.write(descriptor, summary.revoking_commit_count.to_bytes(_MARKER_BYTES))
+            self._marked_commit_count = summary.revoking_commit_count
         if self._stale_marker_path and self._has_stale_marker:
             self._stale_marker_path.unlink(missing_ok=True)
             self._has_stale_marker = False
+
+    def _read_marker(self) -> int | None:
+        """The marker of release 0.7.0 is empty, which reads as 0."""
+        try:
+            return int.from_bytes(self._layout.catalog_marker_path.read_bytes()[:_MARKER_BYTES])
+        except OSError:
+            return None
 
     def _delete_marker(self) -> None:
         try:

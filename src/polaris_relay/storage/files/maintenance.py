@@ -1,6 +1,7 @@
 """Periodic work of a file store: catalog commits, detection of deleted files, and garbage collection."""
 
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -46,6 +47,7 @@ class Maintenance:
                 self._store.faults.clear_disk_full_faults()
             self._store.index.commit()
             self._store.unindexed.measure_shards(_MEASUREMENT_S_PER_CYCLE)
+            self._adopt_unlisted_files()
             if self._skipped_audit_count:
                 self._skipped_audit_count -= 1
             else:
@@ -54,6 +56,16 @@ class Maintenance:
                 self._collect_garbage()
         except (OSError, RetryableError) as error:
             logger.error("file store maintenance failed: %s", error)
+
+    def _adopt_unlisted_files(self) -> None:
+        """After a rebuild, no share query reads an orphan, and only an indexed one can expire."""
+        store, deadline = self._store, time.monotonic() + _MEASUREMENT_S_PER_CYCLE
+        files, store.unindexed.samples, summary = store.unindexed.samples, [], store.index.summary
+        if not files or summary.manifests - summary.claims.confirmed - summary.claims.evicted:
+            return
+        for file in itertools.takewhile(lambda _: time.monotonic() < deadline, files):
+            with contextlib.suppress(OSError), store.locks.get_lock(file):
+                store.complete.find_primary_content(file)
 
     def _audit_newest_rows(self) -> None:
         file_count = 0
@@ -69,8 +81,7 @@ class Maintenance:
         for _, row in rows:
             detect_missing_files(self._store, row)
             if not row.sequences:
-                files = (entry.get_file(row.key) for entry in row.entries.values())
-                self._store.unlisted_files[row.key] = sorted(files)
+                self._store.unlisted_files[row.key] = list(row.entries.values())
         return sum(len(row.entries) for _, row in rows)
 
     def _collect_garbage(self) -> None:

@@ -129,14 +129,15 @@ def _check_files(
 
 def _list_unlisted_files(
     store: ChunkStore, manifest: Manifest, entries: Iterable[IndexEntry]
-) -> list[FileKey]:
+) -> list[IndexEntry]:
     key = manifest.object_key
     listed = {(entry.file.name, entry.file.digest) for entry in manifest.entries}
-    files = {entry.get_file(key) for entry in entries if (entry.name, entry.digest) not in listed}
+    files = {entry.get_file(key): entry for entry in entries if (entry.name, entry.digest) not in listed}
     for sequence in store.index.get_sequences(key) if files else ():
         if other := store.manifests.read_manifest(sequence):
-            files -= {entry.file for entry in other.entries}
-    return sorted(files)
+            for listed_entry in other.entries:
+                files.pop(listed_entry.file, None)
+    return list(files.values())
 
 
 def _list_missing_indexes(

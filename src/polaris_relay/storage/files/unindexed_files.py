@@ -14,6 +14,8 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout, list_directory
 
+_MAX_SAMPLE_COUNT = 64
+
 _Shard = tuple[ObjectKind, Path]
 """The kind of its objects, and the directory of their primary paths."""
 
@@ -29,6 +31,8 @@ class UnindexedFiles:
         """The size of the unindexed files of each shard that has any."""
         self._unmeasured_shards: set[_Shard] = set()
         self._rebuild_count: int | None = None
+        self.samples: list[FileKey] = []
+        """Some unindexed files at primary paths, with zeros for their digests. The caller clears it."""
         self._mutex = threading.Lock()
 
     def record_adoption(self, file: FileKey) -> None:
@@ -90,4 +94,9 @@ class UnindexedFiles:
         """The key of an index entry is its file's path below `directory`."""
         paths = [f"{parent}/{name}" for parent, _, names in os.walk(directory) for name in names]
         entries = self._index.copy_entries([key])[key]
-        return sum(os.stat(path).st_size for path in paths if path[len(directory) + 1 :] not in entries)
+        names = (path[len(directory) + 1 :] for path in paths)
+        sizes = {name: os.stat(f"{directory}/{name}").st_size for name in names if name not in entries}
+        if len(self.samples) < _MAX_SAMPLE_COUNT and directory == self._layout.format_object_directory(key):
+            with contextlib.suppress(InvalidInputError):
+                self.samples += [FileKey(key, name, size, bytes(32)) for name, size in sizes.items()]
+        return sum(sizes.values())

@@ -138,6 +138,10 @@ class MemoryFileStore:
             unlisted[file.object_key].append(file)
         return unlisted
 
+    def get_unlisted_age_s(self, key: ObjectKey) -> float:
+        """The simulated disk keeps no modification times."""
+        return 0.0
+
     def record_evictions(self, sequences: SequenceSet) -> None:
         self._disk.claims = self.claims.with_evictions(sequences)
 
