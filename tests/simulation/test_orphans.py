@@ -2,6 +2,7 @@
 
 import pytest
 
+from polaris_relay.config.cluster import Settings
 from polaris_relay.custody.relay import orphans
 from polaris_relay.ledger.orphans import OrphanClassifier
 from polaris_relay.model.shares import NO_CLAIMS
@@ -13,8 +14,9 @@ from polaris_relay.protocol.custody_messages import (
     ShareQuery,
 )
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_own_files import NAMES, create_host, create_rival, upload_once
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links
 from tests.simulation.test_small_disks import count_files, create_cluster, limit_capacity
@@ -39,6 +41,11 @@ def upload_first_file(cluster):
     cluster.scheduler.advance_clock(3.0)
     assert cluster.checker.find_file_sites(submission.files[NAMES[0]]) == set(SITES)
     return submission
+
+
+def expire_orphans_at_once(monkeypatch):
+    monkeypatch.setattr(orphans, "LOW_SPACE_RETENTION_S", 0.0)
+    monkeypatch.setattr(orphans, "REFILL_SPACE_MULTIPLE", 1e9)
 
 
 def lose_summit_disks(cluster):
@@ -80,6 +87,31 @@ def test_retention_counts_from_the_write_of_an_orphan(monkeypatch):
     cluster.wait_until(lambda: not count_files(cluster, "main", aborted_files), "the deletion", 90.0)
 
 
+def test_files_whose_manifest_was_lost_with_the_summit_stay_while_there_is_space(monkeypatch):
+    monkeypatch.setattr(orphans, "RETENTION_S", 10.0)
+    cluster = create_cluster()
+    file = upload_first_file(cluster).files[NAMES[0]]
+    lose_summit_disks(cluster)
+    cluster.scheduler.advance_clock(60.0)
+    assert cluster.checker.find_file_sites(file) == set(SITES[1:])
+
+
+@pytest.mark.parametrize("dead_ledger_count", [1, 2])
+def test_orphans_expire_once_a_dead_host_is_given_up(dead_ledger_count):
+    settings = Settings(relay_replacement_timeout_s=30.0)
+    options = SimulationOptions(Scope.SYSTEM, 2, 0, {"archive": 3}, settings=settings, tick_interval_s=0.2)
+    cluster = ScriptedCluster(options)
+    aborted_files, _ = retake_exposure(cluster, "main")
+    cluster.relays["archive-relay-0"].crash_process()
+    for ledger in cluster.config.list_ledgers("archive")[:dead_ledger_count]:
+        cluster.ledgers[ledger].crash_process()
+    limit_capacity(cluster, "main", 0)
+    cluster.scheduler.advance_clock(25.0)
+    assert count_files(cluster, "main", aborted_files)
+    cluster.scheduler.advance_clock(35.0)
+    assert count_files(cluster, "main", aborted_files) == (dead_ledger_count > 1)
+
+
 @pytest.mark.parametrize("is_retaken", [True, False])
 def test_full_base_evicts_a_file_of_which_it_has_no_record(is_retaken):
     cluster = create_cluster()
@@ -96,7 +128,7 @@ def test_full_base_evicts_a_file_of_which_it_has_no_record(is_retaken):
 
 @pytest.mark.parametrize("fault", ["none", "ledger disk", "ledger disk and silent relay", "partition"])
 def test_file_of_an_open_submission_does_not_expire(monkeypatch, fault):
-    monkeypatch.setattr(orphans, "RETENTION_S", 0.0)
+    expire_orphans_at_once(monkeypatch)
     cluster = create_cluster(deadline_s=300.0)
     file = upload_first_file(cluster).files[NAMES[0]]
     if "silent relay" in fault:
@@ -109,7 +141,7 @@ def test_file_of_an_open_submission_does_not_expire(monkeypatch, fault):
 
 
 def hold_image_with_a_manifest_only_at_the_summit(monkeypatch):
-    monkeypatch.setattr(orphans, "RETENTION_S", 0.0)
+    expire_orphans_at_once(monkeypatch)
     cluster = create_cluster()
     cluster.network.add_filter(ManifestDelivery, source=SUMMIT)
     submission = upload_once(cluster, cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000)))

@@ -137,6 +137,7 @@ def test_verification_reports_the_second_copies_of_a_lost_relay(create_cluster, 
     cluster.scheduler.advance_clock(5.0)
     assert list_verify_problems(cluster, "archive", files[0]) == [("missing", sorted(SMALL_FILES))]
     assert not list_verify_problems(cluster, "main", files[0])
+    assert bool(get_status(cluster, "archive").missing_second_copy_count) == is_replaced
     cluster.network.release_filter(requests)
     if not is_replaced:
         relay.start_process()

@@ -69,6 +69,9 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
             f"Site {site} is short of space, and keeps no second copy of {format_count(count, 'object')}"
         )
         yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message)
+    elif count := status.missing_second_copy_count:
+        message = f"Site {site} has yet to restore the second copy of {format_count(count, 'object')}"
+        yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message)
 
 
 def find_neighbor_contacts(config: ClusterConfig, status: SiteStatus) -> dict[str, bool]:

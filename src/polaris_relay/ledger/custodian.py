@@ -26,6 +26,7 @@ from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
 from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import (
     FilesStored,
     InventoryAcknowledgement,
@@ -130,6 +131,7 @@ class Custodian:
                 self._offloader.handle_fault(key)
             case InventoryUpdate() as update:
                 self._inventories.handle_update(source, update, now, now - envelope.sent_time)
+                self._recall_failed_reads()
                 self._scrubber.adopt_progress(update.scrub_progress)
                 if (
                     self._context.config.sites[self._context.config.nodes[source].site].role
@@ -185,6 +187,13 @@ class Custodian:
         )
         self._evictor.release_images(now)
         self._bucket_requests.advance_jobs(now)
+
+    def _recall_failed_reads(self) -> None:
+        """This precedes any use of the receipts of the inventory that lists them."""
+        site = self._context.site
+        inventories = map(self._inventories.get_inventory, self._context.config.sites.keys() - {site})
+        forgotten = (item.forgotten_reads[site] for item in inventories if site in item.forgotten_reads)
+        self._holdings.recall_failed_reads(join_sequences(forgotten))
 
     def _update_throttling(self) -> None:
         overdue = self._images.without_known_batch - self._images.fresh

@@ -5,7 +5,7 @@ or replaced that relay's report, or if it has a higher version than such a repor
 before a reconnection or from an earlier process, therefore gives no receipt.
 
 A relay on a read-only host cannot record a failed read, so its next process claims the file again. That claim
-counts only after a verification.
+counts only after a verification. Other sites remember the failure too: see `failed_reads`.
 """
 
 import math
@@ -139,10 +139,12 @@ class SiteHoldings:
         }
         self._releases: dict[str, SequenceSet] = {}
         """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
-        self._failed_keys: dict[str, tuple[bytes, set[ObjectKey]]] = {}
+        self._failed_reads: dict[str, tuple[bytes, SequenceSet]] = {}
         """For each relay, its last incarnation and the objects for whose files that has reported a fault."""
         self._unverified = dict.fromkeys(self._relays, EMPTY_SEQUENCES)
-        """The manifests of those objects, once the relay has restarted."""
+        """Those objects, once the relay has restarted."""
+        self._recalled = EMPTY_SEQUENCES
+        """The failed reads that other sites list as forgotten by this one."""
         self._withdrawn = EMPTY_SEQUENCES
         self._abandoned: dict[str, SequenceSet] = {}
         self._derived: _Derived | None = None
@@ -353,6 +355,19 @@ class SiteHoldings:
             if (sequences := self._unverified[relay])
         )
 
+    def find_failed_reads(self) -> SequenceSet:
+        """Return the objects whose claims would wait for a verification, if every relay restarted now."""
+        absent = (self._unverified[relay] for relay in self.absent_relays)
+        current = (failed for _, failed in self._failed_reads.values())
+        return join_sequences([self._recalled, self.find_unverified(), *absent, *current])
+
+    def recall_failed_reads(self, sequences: SequenceSet) -> None:
+        """Have every relay verify those of `sequences` that the last call did not have."""
+        if sequences != self._recalled:
+            added, self._recalled = sequences - self._recalled, sequences
+            self._unverified = {relay: pending | added for relay, pending in self._unverified.items()}
+            self._invalidate_sets()
+
     def record_verification(self, relay: str, sequence: SequenceNumber) -> None:
         """Record that the current process of `relay` has read its share."""
         if sequence in self._unverified[relay]:
@@ -426,14 +441,15 @@ class SiteHoldings:
         self.revision += 1
 
     def _record_faults(self, relay: str, report: RelayReport) -> None:
-        incarnation, keys = self._failed_keys.get(relay, (report.incarnation, set()))
+        incarnation, failed = self._failed_reads.get(relay, (report.incarnation, EMPTY_SEQUENCES))
         if incarnation != report.incarnation:
-            sequences = (sequence for key in keys for sequence in self._manifests.list_sequences(key))
-            self._unverified[relay] |= SequenceSet.from_numbers(sequences)
-            keys = set()
+            self._unverified[relay] |= failed
+            failed = EMPTY_SEQUENCES
             self._invalidate_sets()
-        keys.update(fault.object_key for fault in report.faults if fault.file_name)
-        self._failed_keys[relay] = report.incarnation, keys
+        for key in {fault.object_key for fault in report.faults if fault.file_name}:
+            if added := SequenceSet.from_numbers(self._manifests.list_sequences(key)) - failed:
+                failed, self.revision = failed | added, self.revision + 1
+        self._failed_reads[relay] = report.incarnation, failed
 
     def _renew_nonce(self, relay: str) -> None:
         self._nonces[relay] = self._context.rng.getrandbits(63)

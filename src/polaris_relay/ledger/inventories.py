@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import asdict, replace
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.ledger.failed_reads import FailedReadMemory
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import find_repeated, group_by_count, join_sequences
 from polaris_relay.protocol.custody_messages import (
@@ -101,6 +102,7 @@ class InventoryExchange:
         self._sources = {site: config.list_ledgers(site)[0] for site in config.sites if site != self._site}
         """For each other site, the ledger whose inventory arrived last."""
         self._recipients: list[str] = []
+        self.failed_reads = FailedReadMemory()
         self.scrub_progress: ScrubProgress | None = None
         self.lag_s = 0.0
         self.revision = 0
@@ -131,7 +133,9 @@ class InventoryExchange:
 
     def get_inventory(self, site: str) -> Inventory:
         """Return the last known inventory of `site`, which may be this site."""
-        return self._inventory if site == self._site else self._peers[self._sources[site]].inventory
+        if site == self._site:
+            return self._inventory
+        return self.failed_reads.correct_inventory(site, self._peers[self._sources[site]].inventory)
 
     def get_source(self, site: str) -> str:
         """Return the ledger whose inventory `get_inventory` returns for another site."""
@@ -194,6 +198,8 @@ class InventoryExchange:
                 inventory = _apply_changes(peer.inventory, inventory, update.changed_epochs)
             if inventory != peer.inventory:
                 self.revision, self.expiry_time = self.revision + 1, -math.inf
+                if forgotten := inventory.forgotten_reads.get(self._site):  # Until the next one is published.
+                    self._inventory = replace(self._inventory, receipts=self._inventory.receipts - forgotten)
             peer.inventory, peer.received = inventory, (update.incarnation, update.version)
         is_current = peer.received == (update.incarnation, update.version)
         is_due = inventory is not None and now >= peer.acknowledgement_time + _ACKNOWLEDGEMENT_INTERVAL_S
@@ -209,6 +215,7 @@ class InventoryExchange:
             peer.sent_time = max(peer.sent_time, now - max(delay_s, 0.0))
             if peer.site != self._site:
                 self._sources[peer.site] = ledger
+                self.failed_reads.record_inventory(peer.site, update.incarnation, peer.inventory)
 
     def handle_acknowledgement(self, ledger: str, message: InventoryAcknowledgement) -> None:
         self._peers[ledger].acknowledged = message.acknowledged

@@ -73,6 +73,8 @@ class InventoryPublisher:
             absent_relays=self._holdings.absent_relays,
             in_object_store=self._bucket.held,
             offloaded=self._holdings.offloaded,
+            failed_reads=self._holdings.find_failed_reads(),
+            forgotten_reads=self._inventories.failed_reads.forgotten,
             bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
             is_rebuilding=is_rebuilding,
             unsealed=unsealed,

@@ -2,9 +2,11 @@
 
 Invariant: a reply covers every manifest and submission that this ledger, its site's relays and its site's
 object store have had since the query was sent. A process that is younger than a query may have lost some.
+Only a relay that the site has given up is left out.
 """
 
 import itertools
+import math
 from collections.abc import Iterable
 
 from polaris_relay.ledger.context import LedgerContext
@@ -30,18 +32,38 @@ class OrphanClassifier:
         self._holdings = holdings
         self._bucket = bucket
         self._ingest = ingest
+        self._down_times: dict[str, float] = {}
+        """For each sibling, since when every query has found it down."""
+        self._query_time = -math.inf
 
     def handle_query(self, relay: str, query: OrphanQuery, now: float) -> None:
+        dead_ledgers = self._update_dead_ledgers(now)
         if now > self._context.start_time + ORPHAN_QUERY_TIMEOUT_S and self._has_all_manifests():
-            groups = itertools.groupby(query.files, lambda file: file.object_key)
+            # Files without any manifest may be the last bytes of an image whose summit has lost its disks.
+            queried = (
+                f for f in query.files if query.needs_space or self._manifests.list_sequences(f.object_key)
+            )
+            groups = itertools.groupby(queried, lambda file: file.object_key)
             orphans = [file for key, files in groups for file in self._select_orphans(key, files)]
-            self._context.outbox.send(relay, OrphanReply(query.query_id, orphans))
+            self._context.outbox.send(relay, OrphanReply(query.query_id, orphans, dead_ledgers))
+
+    def _update_dead_ledgers(self, now: float) -> tuple[str, ...]:
+        context = self._context
+        is_continuous, self._query_time = now < self._query_time + 4 * ORPHAN_QUERY_TIMEOUT_S, now
+        previous, live = (
+            self._down_times if is_continuous else {},
+            context.replicas.list_live_ledgers(context.site),
+        )
+        ledgers = context.config.list_ledgers(context.site)
+        self._down_times = {ledger: previous.get(ledger, now) for ledger in ledgers if ledger not in live}
+        timeout_s = context.config.settings.relay_replacement_timeout_s
+        return tuple(ledger for ledger, time in self._down_times.items() if now >= time + timeout_s)
 
     def _has_all_manifests(self) -> bool:
         has_bucket = self._context.config.sites[self._context.site].object_store is not None
         stored = [self._bucket.stored, *(report.manifests for report in self._holdings.reports.values())]
         return (
-            self._holdings.has_all_relays
+            self._holdings.has_no_pending_relays
             and (self._bucket.is_listed or not has_bucket)
             and not any(sequences - self._manifests.sequences for sequences in stored)
         )

@@ -246,6 +246,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         object_store_error=core.bucket.error,
         single_host_count=len(core.second_copies.unprotected),
         second_copies_lacking_space=len(core.second_copies.lacking_space),
+        missing_second_copy_count=len(core.second_copies.missing) if core.holdings.has_all_relays else 0,
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches=recent_batches,
     )

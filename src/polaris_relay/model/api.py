@@ -409,6 +409,8 @@ class SiteStatus(msgspec.Struct):
     """Saved objects held here that no reachable site holds on two hosts."""
     second_copies_lacking_space: int = 0
     """Those of `single_host_count` that this site has no space to copy, and no other site plans to copy."""
+    missing_second_copy_count: int = 0
+    """Those of `single_host_count` whose copy here is lost or overdue, while every relay answers."""
     unrecovered_sites: list[str] = []
     """The sites because of which `is_recovered` is false."""
     commit_waits: dict[str, str] = {}

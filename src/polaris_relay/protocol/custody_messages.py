@@ -312,6 +312,10 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Objects with a receipt, of which some file is only in the object store."""
     bucket_id: str | None = None
     """The bucket that `in_object_store` describes."""
+    failed_reads: SequenceSet = EMPTY_SEQUENCES
+    """Objects that a restarted relay of the site must read again. See `ledger.failed_reads`."""
+    forgotten_reads: dict[str, SequenceSet] = {}
+    """By site, the `failed_reads` of its earlier ledger processes that the current one has not listed."""
     is_rebuilding: bool = False
     """Whether `manifests` may lack some that the site had before the ledger started."""
     unsealed: tuple[Exposure, ...] = ()
@@ -411,6 +415,8 @@ class OrphanQuery(Message, frozen=True):
 
     query_id: int
     files: list[FileKey]
+    needs_space: bool = True
+    """Otherwise the files of an object without any manifest stay, because they may be all that is left."""
 
 
 class OrphanReply(Message, frozen=True):
@@ -418,6 +424,8 @@ class OrphanReply(Message, frozen=True):
 
     query_id: int
     files: list[FileKey]
+    dead_ledgers: tuple[str, ...] = ()
+    """The sender's siblings that have been down for `relay_replacement_timeout_s`."""
 
 
 class ComparisonRequest(Message, frozen=True):

@@ -4,7 +4,8 @@ A relay asks every ledger of the cluster about the files that none of its confir
 
 Invariants:
 - A file is deleted only if every ledger has named it as an orphan, in answer to one query and within
-  ORPHAN_QUERY_TIMEOUT_S. Silence, a lost catalog or a wrong clock can only delay that.
+  ORPHAN_QUERY_TIMEOUT_S. Silence, a lost catalog or a wrong clock can only delay that. The exception is a
+  ledger that both of its siblings report as dead.
 - Any use of the object at this relay since the query cancels the deletion.
 
 The retention is therefore no part of the safety argument.
@@ -15,6 +16,7 @@ import itertools
 import logging
 import math
 import random
+from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -33,6 +35,7 @@ LOW_SPACE_RETENTION_S = 5.0
 """Most files have their manifest by then, and need no query."""
 _MIN_QUERY_INTERVAL_S = 60.0
 """For an old file that a ledger keeps, and that the store finds again."""
+_SIBLING_COUNT = 2
 _SCAN_INTERVAL_S = 2.0
 _MAX_CANDIDATE_OBJECTS = 4096
 _MAX_QUERIED_OBJECTS = 32
@@ -70,6 +73,8 @@ class OrphanCollector:
         self._next_scan_time = self._deadline = -math.inf
         self._query_id: int | None = None
         self._pending_ledgers: set[str] = set()
+        self._death_reports: Counter[str] = Counter()
+        """By ledger, how many replies to the running query have named it as dead."""
         self._queried: dict[ObjectKey, frozenset[FileKey]] = {}
         """The files of the running query that every reply so far has named."""
 
@@ -92,7 +97,8 @@ class OrphanCollector:
         self._pending_ledgers.remove(ledger)
         orphans = frozenset(reply.files)
         self._queried = {key: files & orphans for key, files in self._queried.items()}
-        if self._pending_ledgers:
+        self._death_reports.update(set(reply.dead_ledgers))
+        if any(self._death_reports[pending] < _SIBLING_COUNT for pending in self._pending_ledgers):
             return
         queried, self._queried, self._deadline = self._queried, {}, -math.inf
         for key, files in queried.items():
@@ -111,12 +117,13 @@ class OrphanCollector:
 
     def _send_query(self, now: float) -> None:
         low_bytes = REFILL_SPACE_MULTIPLE * get_reserved_bytes(self._store.capacity_bytes)
-        retention_s = LOW_SPACE_RETENTION_S if self._store.free_bytes < low_bytes else RETENTION_S
+        needs_space = self._store.free_bytes < low_bytes
+        retention_s = LOW_SPACE_RETENTION_S if needs_space else RETENTION_S
         due = ((key, item.files) for key, item in self._candidates.items() if item.is_due(retention_s, now))
         self._queried = dict(itertools.islice(due, _MAX_QUERIED_OBJECTS))
         if self._queried:
             self._query_id, self._deadline = self._rng.getrandbits(63), now + ORPHAN_QUERY_TIMEOUT_S
-            self._pending_ledgers = set(self._ledgers)
-            query = OrphanQuery(self._query_id, sorted(itertools.chain(*self._queried.values())))
+            self._pending_ledgers, self._death_reports = set(self._ledgers), Counter()
+            query = OrphanQuery(self._query_id, sorted(itertools.chain(*self._queried.values())), needs_space)
             for ledger in self._ledgers:
                 self._outbox.send(ledger, query)
