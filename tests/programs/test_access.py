@@ -16,17 +16,20 @@ from polaris_relay.client.watch.inspection import Inspection, WatchOptions
 from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig, ProgramConfig
 from polaris_relay.config.file import format_config, load_config
+from polaris_relay.gateway.cutouts import CutoutFetcher
 from polaris_relay.gateway_api.stream import BatchState, ImageListing
 from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.file_origin import FileOrigin
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, ImageManifest, decode_manifest
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import DetectorTask, Exposure, ImageManifest, decode_manifest
 from polaris_relay.model.programs import ProgramTerms, parse_program_names
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.times import decode_time, format_time
+from polaris_relay.protocol.gateway_messages import CutoutReply
+from polaris_relay.protocol.network import Envelope
 from polaris_relay.search import image_listing
 from polaris_relay.security.access import PUBLIC, UNRESTRICTED, Principal, Resource, is_visible
 from tests.deployment.releases import RELEASE_0_6_COMMIT, extract_release
@@ -169,7 +172,24 @@ async def test_hidden_images_do_not_count_toward_the_listing_limit(monkeypatch):
     monkeypatch.setattr(image_listing, "create_client_context", Mock())
     lister = image_listing.ImageLister(create_cluster().config, "main-ledger", MagicMock())
     monkeypatch.setattr(lister, "_list_page", list_page)
-    listed, _ = await lister.list_images(
+    listed, *_ = await lister.list_images(
         AsyncMock(), MagicMock(), 0.0, 1e9, 5, image_listing.ImageSelection(), PUBLIC
     )
     assert listed == images[-1:]
+
+
+async def test_unavailable_cutout_does_not_name_the_reference():
+    """K922"""
+
+    def send_refusal(relay, request, priority):
+        fetcher.handle_message(Envelope(relay, CutoutReply(request.request_id, None), 0.0))
+
+    fetcher = CutoutFetcher(create_cluster().config, "main-ledger", send_refusal, AsyncMock())
+    science, reference = (
+        FileKey(key, "a.fits", 1, bytes(32)) for key in (KEY, ObjectKey(ObjectKind.REFERENCE, "secret"))
+    )
+    with pytest.raises(RetryableError) as error:
+        await fetcher.locate_cutouts(
+            DetectorTask(science, reference, "a", "pipeline", Exposure(1.0)), ((0, 1.0, 1.0),)
+        )
+    assert "secret" not in str(error.value)

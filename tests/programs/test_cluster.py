@@ -340,6 +340,17 @@ async def test_edge_site_gets_only_the_programs_that_it_serves(cli):
     assert has_private_batch("asia-gateway-0") and not has_private_batch(gateway)
 
 
+async def test_edge_gateway_learns_of_no_private_image_at_a_ledger(cli):
+    async with aiohttp.ClientSession(cli.config.nodes["main-ledger"].url) as session:
+        for gateway, is_served in [("asia-gateway-0", True), ("foreign-gateway-0", False)]:
+            context = create_client_context(cli.config, gateway)
+            async with session.post("/v1/pending-images", json=[{}], ssl=context) as response:
+                programs = {item.get("program") for item in await response.json()}
+            assert programs == {None, "survey"} | ({"secret"} if is_served else set())
+            async with session.get("/v1/objects/image?applies_programs=1", ssl=context) as response:
+                assert response.status == 403
+
+
 async def test_camera_gets_nothing_about_private_alerts(cli):
     context = create_client_context(cli.config, "ingest")
     async with aiohttp.ClientSession(cli.config.nodes["summit-ledger"].url) as session:

@@ -12,10 +12,11 @@ from polaris_relay.model.arrivals import ArrivalCursor, ArrivalSelection, decode
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.node.ingest_api import _StatusCache
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.simulation.cluster import SUMMIT
 from tests.programs.test_declarations import create_client
-from tests.simulation.test_sealing import create_cluster
+from tests.simulation.test_sealing import create_cluster, upload_once, wait_for_manifest
 
 
 def test_arrivals_cursor_has_a_limited_number_of_epochs():
@@ -62,3 +63,15 @@ def test_operator_token_exists_without_a_program_table(tmp_path):
     create_credentials(config)
     claims = jwt.decode(get_operator_access(config).token, options={"verify_signature": False})
     assert ["*"] in claims.values()
+
+
+def test_waits_of_one_step_share_a_status():
+    """K926"""
+    cluster = create_cluster()
+    wait_for_manifest(cluster, submission := upload_once(cluster))
+    core, cache = cluster.ledgers[SUMMIT].machine, _StatusCache()
+    core.context.outbox.now = 1.0
+    status = cache.get_status(core, submission.key)
+    assert cache.get_status(core, submission.key) is status
+    core.context.outbox.now = 2.0
+    assert cache.get_status(core, submission.key) is not status

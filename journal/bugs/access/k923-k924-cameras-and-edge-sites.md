@@ -4,6 +4,7 @@
 
 **K923.** Every edge gateway stored every private batch, and could request any cutout, although its host may belong to another institution. Now `sites.NAME.programs` lists what an edge site serves.
 The sender omits the other private epochs from advertisements and transfers. It checks a cutout request against its own stored batch, because the edge states the task.
+Ledgers refuse an edge gateway's listings, and omit those images from its pending ones. Our first version missed that, and would also have made every history there incomplete.
 A member's token would silently lack batches at such an edge, so it gets 503 there. Batches that were recorded as public still go to every edge, because cursor sketches count on them.
 An edge keeps what it stored under 0.7.0 until its data directory is emptied.
 

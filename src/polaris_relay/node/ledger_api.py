@@ -25,6 +25,7 @@ from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH
+from polaris_relay.node.edge_access import find_edge_site, find_withheld_images, get_gateway_name
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
     get_object_key,
@@ -150,6 +151,9 @@ class LedgerApi:
             and await self._driver.call_core(lambda core, now: bool(core.context.config.programs))
         ):
             raise InvalidInputError("a gateway of release 0.6.0 would list private images: upgrade it")
+        gateway = get_gateway_name(request)
+        if gateway and await self._driver.call_core(lambda core, now: find_edge_site(core, gateway)):
+            raise web.HTTPForbidden(text=f"{gateway} is at an edge site, which may not list objects")
         if "requires_complete" in request.query:
             await self._require_all_manifests()
         if "requires_catalog" in request.query:
@@ -164,14 +168,20 @@ class LedgerApi:
         await self._driver.call_core(lambda core, now: check_listing_complete(core, offered))
 
     async def _list_pending_images(self, request: web.Request) -> web.Response:
-        stored = await read_json_body(request, SequenceSet)
-        batches = await self._driver.call_core(lambda core, now: core.batches.sequences - stored)
+        stored, gateway = await read_json_body(request, SequenceSet), get_gateway_name(request)
+
+        def add_withheld(core: LedgerCore) -> SequenceSet:
+            return stored | find_withheld_images(core, gateway)
+
+        batches = await self._driver.call_core(lambda core, now: core.batches.sequences - add_withheld(core))
         await self._driver.wait_until(
             lambda core: has_summit_inventory(core, batches), _MANIFEST_SYNC_TIMEOUT_S
         )
         await self._require_all_manifests()
         return create_json_response(
-            await self._driver.call_core(lambda core, now: list_pending_exposures(core, stored, batches))
+            await self._driver.call_core(
+                lambda core, now: list_pending_exposures(core, add_withheld(core), batches)
+            )
         )
 
     async def _get_status(self, request: web.Request) -> web.Response:

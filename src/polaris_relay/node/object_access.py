@@ -133,7 +133,10 @@ def _omit_files(status: ObjectStatus, hidden_files: set[FileKey]) -> ObjectStatu
     for manifest in status.manifests:
         entries = tuple(entry for entry in manifest.entries if entry.file not in hidden_files)
         is_ruling = isinstance(manifest, LateFilesManifest) and bool(manifest.rulings)
-        if not is_ruling and (entries or not manifest.entries):
+        if isinstance(manifest, SupplementaryManifest):  # A rival image lists every file of its exposure.
+            kept = tuple(entry for entry in manifest.parent_entries if entry.file not in hidden_files)
+            manifests.append(replace(manifest, parent_entries=kept))
+        elif not is_ruling and (entries or not manifest.entries):
             manifests.append(replace(manifest, entries=entries))
     files = {entry.file for manifest in manifests for entry in manifest.entries}
     hidden_names = {file.name for file in hidden_files} - {file.name for file in files}

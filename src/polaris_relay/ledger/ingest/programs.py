@@ -27,7 +27,7 @@ _UNKNOWN_DIGEST = bytes(32)
 
 def _select_program(config: ClusterConfig, declaration: Declaration, earlier: Exposure | None) -> str | None:
     exposure, key = declaration.exposure, declaration.object_key
-    instrument = exposure.instrument or declaration.default_instrument
+    instrument = (exposure.instrument or "").strip() or declaration.default_instrument
     program = exposure.program or config.get_program(instrument) or declaration.default_program
     if earlier and earlier.program:
         # It may be a repetition that omits the program. A keyed file with another gets the terms of both.
