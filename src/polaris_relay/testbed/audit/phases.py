@@ -52,7 +52,7 @@ _BURST_WORK_S = 25.0
 _BURST_FAULT_S = 8.0
 _MAX_HANG_S = 28.0
 """Below `watchdog_timeout_s`, after which a ledger or a gateway exits."""
-_FILLER_IMAGE_COUNT = 60
+_FILLER_IMAGE_COUNT, _FILLER_CADENCE_S = 120, 0.5
 _EVICTING_FREE_FRACTIONS = {"summit": 0.40, "base": 0.15}
 """Just below the free space at which each site evicts."""
 _RESTART_DELAYS_S = (3.0, 36.0)
@@ -207,8 +207,8 @@ class PhaseRunner:
 
     async def _destroy_hosts_while_evicting(self) -> None:
         """Make `summit` and `base` evict for each new image, and then destroy hosts in an ocean outage."""
-        plans = [await self._add_image(MANY_FILES_FIELD) for _ in range(_FILLER_IMAGE_COUNT)]
-        await self._submit_images(plans)
+        plans = [await self._add_image(TINY_FIELD) for _ in range(_FILLER_IMAGE_COUNT)]
+        await self._submit_images(plans, _FILLER_CADENCE_S)
         await self._wait_until_drained()
         capacities_bytes = {
             relay: int(
