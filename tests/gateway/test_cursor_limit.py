@@ -8,7 +8,7 @@ import pytest
 
 from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.state import GatewayState
-from polaris_relay.gateway_api.cursor import MAX_LISTED_EPOCHS, Cursor, decode_cursor, encode_cursor
+from polaris_relay.gateway_api.cursor import MAX_LISTED_EPOCHS
 from polaris_relay.gateway_api.stream import CURSOR_HEADER, STREAM_PATH
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import Exposure
@@ -18,10 +18,16 @@ from polaris_relay.security.access import Principal
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 
 
-def issue_cursor(known, *, knows_old_epochs):
+def issue_cursor(known, **fields):
     table = CursorTable()
-    table.set_state(GatewayState(known, known, knows_old_epochs=knows_old_epochs))
+    table.set_state(GatewayState(known, known, **fields))
     return table.get_latest_cursor().text
+
+
+def parse_cursor(text, known):
+    table = CursorTable()
+    table.set_state(GatewayState(known, known, knows_old_epochs=True))
+    return table.parse_cursor(text).value.received
 
 
 @pytest.mark.parametrize("private_count", [200, 3000])
@@ -39,35 +45,33 @@ def test_long_cursor_has_only_the_epochs_of_its_principal(private_count):
     assert table.parse_cursor(text, member).value.received == history
 
 
-def test_gateway_with_a_new_disk_refuses_instead_of_issuing_an_undecodable_cursor():
+def create_history(epoch_count):
     rng = random.Random(0)
-    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(MAX_LISTED_EPOCHS + 100)]
-    history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
-    listable, unlistable = (history.select_epochs(epochs[start:]) for start in (100, 99))
-    assert decode_cursor(issue_cursor(listable, knows_old_epochs=False), history).received == listable
+    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(epoch_count)]
+    return SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
+
+
+def test_gateway_with_a_new_disk_refuses_instead_of_issuing_an_undecodable_cursor():
+    history = create_history(MAX_LISTED_EPOCHS + 400)
+    listable, unlistable = (history.select_epochs(list(history.epochs)[start:]) for start in (400, 99))
+    assert parse_cursor(issue_cursor(listable, knows_old_epochs=False), history) == listable
     with pytest.raises(RetryableError, match="has not been current"):
         issue_cursor(unlistable, knows_old_epochs=False)
-    sketch = encode_cursor(Cursor(unlistable), unlistable)
     with pytest.raises(RetryableError):
-        decode_cursor(sketch, history)
-    assert decode_cursor(issue_cursor(history, knows_old_epochs=True), history).received == history
+        parse_cursor(issue_cursor(unlistable, knows_old_epochs=True), history)
+    assert parse_cursor(issue_cursor(history, knows_old_epochs=True), history) == history
 
 
-@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K78: a cursor lists at most 1,800 epochs")
+@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K78: a cursor lists about 2,000 restarts")
 def test_gateway_with_a_new_disk_issues_a_cursor_for_any_number_of_epochs():
-    rng = random.Random(0)
-    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(MAX_LISTED_EPOCHS + 100)]
-    history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
-    known = history.select_epochs(epochs[99:])
-    assert decode_cursor(issue_cursor(known, knows_old_epochs=False), history).received == known
+    history = create_history(MAX_LISTED_EPOCHS + 400)
+    known = history.select_epochs(list(history.epochs)[99:])
+    assert parse_cursor(issue_cursor(known, knows_old_epochs=False), history) == known
 
 
 @pytest.mark.slow
 async def test_gateway_accepts_the_longest_listed_cursor(tmp_path):
-    rng = random.Random(0)
-    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(MAX_LISTED_EPOCHS)]
-    history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
-    text = issue_cursor(history, knows_old_epochs=False)
+    text = issue_cursor(create_history(1800), knows_old_epochs=False, has_peer_without_sections=True)
     assert len(text) > 31_000
     async with GatewayHarness(tmp_path, 1, 1) as harness:
         (url, *_), token, ca_path = harness.access

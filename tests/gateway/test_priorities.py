@@ -18,6 +18,7 @@ from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import get_avro_format, get_event_stream_format
 from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
@@ -315,10 +316,11 @@ async def test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one(wor
         await worker.worker_state.apply_update(GatewayState(known, known, **fields), [])
         return worker.worker_state.create_status().cursor
 
-    epochs = range(2**62, 2**62 + 2000)
+    epochs = range(2**62, 2**62 + 3000 * 2**43, 2**43)
     history = SequenceSet.from_numbers(SequenceNumber(epoch, 0) for epoch in epochs)
     part = history.select_epochs(epochs[::2])
-    assert decode_cursor(await create_cursor(part), history).received == part
+    (complete := CursorTable()).set_state(GatewayState(history, history, knows_old_epochs=True))
+    assert complete.parse_cursor(await create_cursor(part)).value.received == part
     with pytest.raises(RetryableError, match="has not been current"):
         await create_cursor(history.select_epochs(epochs[100:]))
     assert len(await create_cursor(history, knows_old_epochs=True)) < 1700

@@ -1,5 +1,6 @@
 """The state that a gateway's workers share. It lives in the main process, and they call it by RPC."""
 
+import math
 import pickle
 import time
 from collections import Counter
@@ -10,13 +11,16 @@ from cachetools import LRUCache
 from prometheus_client.core import Metric
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway.cursor_codec import TimeHint
 from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.peer_gateways import PeerGateways
 from polaris_relay.gateway.process_metrics import ProcessTotals
 from polaris_relay.gateway.public_certificate import CertificateState, CertificateWatcher
+from polaris_relay.gateway.publication_index import GatewayBatchStore, Publication
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.gateway.state import Advertisement, ServedBatch, StoreSnapshot
+from polaris_relay.gateway_api import cursor_sections
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.manifest import DetectorTask, Exposure
@@ -34,6 +38,7 @@ from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.batch_store import FileBatchStore
 
 _MAX_EDGE_BATCHES = 32
+_PUBLICATIONS_PER_PAGE = 5000
 COUNTER_NAMES = (
     *(
         "requests",
@@ -87,7 +92,7 @@ class GatewayBackend:
         self.peers.view = view
 
     def exchange_status(self, worker_count: int, is_current: bool) -> None:
-        status = GatewayStatus(len(self._streams) // worker_count, is_current)
+        status = GatewayStatus(len(self._streams) // worker_count, is_current, cursor_sections.VERSION)
         for name in self.peers.names:
             self.revocations.query_gateway(name, status)
         self.advertisement = self.peers.create_advertisement(status, time.monotonic())
@@ -146,6 +151,24 @@ class GatewayBackend:
     async def find_sequences_before(self, claims: TokenClaims, readout_time: float) -> SequenceSet:
         async with self._limiter.acquire_query_slot(claims):
             return await self.replica.find_sequences_before(readout_time)
+
+    async def find_published_by(self, claims: TokenClaims, hint: TimeHint) -> SequenceSet:
+        """Read the later batches in pages, so that a cursor from years ago delays no fresh batch."""
+        query_store = self.replica.query_store
+        async with self._limiter.acquire_query_slot(claims):
+            sequences = await query_store(lambda store: store.durable)
+            publication_time = (
+                await query_store(partial(GatewayBatchStore.find_publication_time, sequences=hint))
+                if isinstance(hint, tuple)
+                else hint
+            )
+            after: Publication | None = publication_time, math.inf, 0
+            while after is not None:
+                later, after = await query_store(
+                    partial(GatewayBatchStore.list_publications, after=after, limit=_PUBLICATIONS_PER_PAGE)
+                )
+                sequences -= later
+            return sequences
 
     async def get_history_address(self) -> QueryAddress:
         """Streams wait for histories, and those for the index, so neither may wait for an idle core."""

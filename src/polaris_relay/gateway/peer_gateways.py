@@ -10,6 +10,7 @@ import math
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import Advertisement
+from polaris_relay.gateway_api import cursor_sections
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery
 from polaris_relay.protocol.network import Envelope, NetworkView
@@ -35,6 +36,10 @@ class PeerGateways:
             self._silence_start_times[envelope.source] = now
             if isinstance(envelope.message, RevocationQuery) and envelope.message.status is not None:
                 self._statuses[envelope.source] = now, envelope.message.status
+
+    @property
+    def has_peer_without_sections(self) -> bool:
+        return any(status.cursor_version < cursor_sections.VERSION for _, status in self._statuses.values())
 
     def create_advertisement(self, own: GatewayStatus, now: float) -> Advertisement:
         view, nodes = self.view.exclude_stalled_links(), self._config.nodes

@@ -12,9 +12,11 @@ from pathlib import Path
 from typing import TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway.publication_index import GatewayBatchStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchTransfer
@@ -56,7 +58,7 @@ class BatchReplica:
         self._expiry_time = await asyncio.to_thread(read_chain_expiry_time, self._config, self._node_name)
         """Of the certificate chain at start, which the workers keep. No subscriber can connect after it."""
         directory = Path(self._config.nodes[self._node_name].data_directory)
-        self._store = await open_when_writable(partial(FileBatchStore, directory))
+        self._store = await open_when_writable(partial(GatewayBatchStore, directory))
         self._marker_path = directory / "batches" / "complete"
         """Exists if the store has once held every committed batch."""
         self._knows_old_epochs = self._has_marker = await asyncio.to_thread(self._marker_path.exists)
@@ -93,7 +95,7 @@ class BatchReplica:
             await self.query_store(FileBatchStore.commit)
         return self._outbox.take_messages()
 
-    async def query_store(self, query: Callable[[FileBatchStore], T]) -> T:
+    async def query_store(self, query: Callable[[GatewayBatchStore], T]) -> T:
         return await self._run_on_thread(partial(query, self._store))
 
     async def find_sequences_before(self, readout_time: float, page_size: int = 1000) -> SequenceSet:
@@ -155,6 +157,9 @@ class BatchReplica:
             )
         )
         self._record_completeness()
+        if replicator.is_current:
+            with contextlib.suppress(RetryableError):  # An earlier quiet time only lengthens cursors.
+                self._store.advance_quiet_time(time.time())
         state = GatewayState(
             held,
             replicator.committed_sequences,
@@ -163,6 +168,8 @@ class BatchReplica:
             partial_evidence_expiry_time=partial_expiry_time,
             knows_old_epochs=self._knows_old_epochs,
             has_old_peer=replicator.has_old_peer,
+            quiet_time_s=self._store.quiet_time_s,
+            recent=self._store.recent,
             has_summit_contact=replicator.has_summit_contact(now),
             program_epochs=replicator.epoch_terms.get_program_epochs(),
         )
@@ -172,7 +179,8 @@ class BatchReplica:
         if self._has_marker or not self._replicator.is_current:
             return
         self._knows_old_epochs, durable = True, self._store.durable
-        if len(durable.epochs) > MAX_UNSKETCHED_EPOCHS and durable == self._replicator.committed_sequences:
+        range_count = sum(len(counters.boundaries) // 2 for counters in durable.epochs.values())
+        if range_count > MAX_UNSKETCHED_EPOCHS and durable == self._replicator.committed_sequences:
             with contextlib.suppress(OSError):
                 self._marker_path.touch()
                 self._has_marker = True

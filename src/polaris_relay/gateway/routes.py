@@ -13,6 +13,7 @@ from aiohttp import web
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
+from polaris_relay.gateway.cursor_lookups import resolve_cursor
 from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.interned_cursors import InternedCursor
@@ -157,18 +158,10 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     )
 
 
-async def _parse_cursor(admission: _Admission, text: str) -> InternedCursor:
-    cursors, account = admission.worker.cursors, admission.get_account(is_bulk=False)
-    arguments = text, admission.claims.principal
-    return cursors.find_cursor(*arguments) or await account.run_call(
-        partial(cursors.parse_cursor, *arguments)
-    )
-
-
 async def _find_start_cursor(request: web.Request, admission: _Admission) -> InternedCursor:
     worker, claims, query = admission
     if cursor := request.headers.get(stream.CURSOR_HEADER, "").strip() or query.get("cursor"):
-        return await _parse_cursor(admission, cursor)
+        return await resolve_cursor(worker, claims, cursor)
     start = query["start"]
     if not start[:1].isdigit():
         _check_choice("start", start, ("earliest", "latest"))
@@ -236,7 +229,7 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
         announcer=worker.announcer,
         claims=claims,
         batch_selection=selector.batch_selection,
-        parse_cursor=partial(_parse_cursor, admission),
+        parse_cursor=partial(resolve_cursor, admission.worker, admission.claims),
         create_subscription=lambda cursor: Subscription(
             worker, request, claims, cursor, selector, avro_format, packet_format, is_websocket=True
         ),

@@ -109,6 +109,11 @@ class GatewayState(msgspec.Struct, frozen=True):
     """Whether the gateway has been current with its present disk. Until then, any epoch may be unknown."""
     has_old_peer: bool = False
     """Whether a node runs release 0.6.0, whose gateways cannot decode a cursor with a sketch of ranges."""
+    has_peer_without_sections: bool = False
+    """Whether a gateway runs release 0.7.0, which cannot decode version 3 of the cursor."""
+    quiet_time_s: int = 0
+    recent: SequenceSet = EMPTY_SEQUENCES
+    """The held batches that were published after the Unix time `quiet_time_s`."""
     has_summit_contact: bool = True
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)

@@ -34,20 +34,30 @@ def compute_sums(vector: Vector, prime: int) -> tuple[int, ...]:
 def recover_vector(sums: tuple[int, ...], similar: Vector, prime: int) -> Vector | None:
     """Return the vector behind `sums`, or None if it differs too much from `similar`."""
     sum_pairs = zip(sums, compute_sums(similar, prime), strict=True)
-    terms = [(first - second) % prime for first, second in sum_pairs]
-    polynomial = _find_recurrence(terms, prime)
+    terms = tuple((first - second) % prime for first, second in sum_pairs)
+    if (differences := recover_differences(terms, prime)) is None:
+        return None
+    values = dict(similar)
+    for position, difference in differences:
+        values[position] = (values.get(position, 0) + difference) % prime
+    return frozenset(item for item in values.items() if item[1])
+
+
+@lru_cache(maxsize=256)
+def recover_differences(terms: tuple[int, ...], prime: int) -> tuple[tuple[int, int], ...] | None:
+    """Return the positions and values of the sparse vector whose sums are `terms`, or None if it has none."""
+    polynomial = _find_recurrence(list(terms), prime)
     # A polynomial is a product of distinct linear factors exactly if it divides x^p - x.
     remainder = _divide([1, 0], polynomial, prime)[1]
     if not polynomial[-1] or _compute_power([1, 0], prime, polynomial, prime) != remainder:
         return None
-    values = dict(similar)
+    differences = []
     for root in _find_roots(polynomial, prime):
         # The quotient is 0 at every other root, so it isolates the difference at this one.
         quotient = _divide(polynomial, [1, -root], prime)[0][::-1]
         scale = sum(coefficient * pow(root, power, prime) for power, coefficient in enumerate(quotient, 1))
-        difference = sum(map(operator.mul, quotient, terms)) * pow(scale, -1, prime)
-        values[root] = (values.get(root, 0) + difference) % prime
-    return frozenset(item for item in values.items() if item[1])
+        differences.append((root, sum(map(operator.mul, quotient, terms)) * pow(scale, -1, prime) % prime))
+    return tuple(differences)
 
 
 def _find_recurrence(terms: list[int], prime: int) -> _Polynomial:

@@ -7,8 +7,11 @@ Invariants:
 
 Relays claim the images of each set of owners as one set of ranges. If images with different owners, of the
 first or the second copy, alternate in one epoch, every report grows with the history. After
-MAX_OWNER_CHANGES, each set therefore gets an epoch.
-See journal/decisions/ledger-step.md.
+MAX_OWNER_CHANGES within a program, each of its sets therefore gets an epoch.
+
+The epochs of public batches have consecutive IDs, which cost a cursor nothing. The other IDs are random,
+because a gap would count the hidden ones.
+See journal/decisions/ledger-step.md and journal/decisions/cursor.md.
 """
 
 from collections.abc import Hashable, Sequence
@@ -17,11 +20,9 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.manifest import Exposure, FileEntry
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
-from polaris_relay.security.access import extract_terms
+from polaris_relay.security.access import EMPTY_CONFIG, PUBLIC, Resource, extract_terms, is_visible
 
 MAX_OWNER_CHANGES = 64
-_MAX_EPOCHS = 48
-"""Single-file images have at most 40 placements, unless their references predate that limit."""
 _MAX_DISTINGUISHED_FILES = 32
 """An image with more files has the same owners as any other such image, unless a site has many relays."""
 
@@ -32,8 +33,9 @@ class SequenceAllocator:
         self._manifests = manifests
         self._next_numbers: dict[Hashable, SequenceNumber] = {}
         """Only manifests that yield a batch share an epoch, which keeps subscribers' cursors free of gaps."""
-        self._last_owners: Hashable = None
-        self._owner_change_count = 0
+        self._owner_changes: dict[Hashable, tuple[Hashable, int]] = {}
+        """By program, the last owners and the number of their changes."""
+        self._last_public_epoch: int | None = None
 
     def create_sequence(
         self, exposure: Exposure | None, *, needs_batch: bool, entries: Sequence[FileEntry] = ()
@@ -46,12 +48,20 @@ class SequenceAllocator:
             not (needs_batch or program_key)
             and number.epoch < max(self._manifests.references.epochs, default=0)
         ):
-            newest_epoch = max(self._manifests.sequences.epochs, default=0)
-            number = SequenceNumber(
-                create_epoch(self._context.get_wall_time(), self._context.rng, newest_epoch), 0
-            )
+            is_public = not exposure or is_visible(EMPTY_CONFIG, PUBLIC, exposure, Resource.ALERTS)
+            number = SequenceNumber(self._create_epoch(is_consecutive=needs_batch and is_public), 0)
         self._next_numbers[key] = SequenceNumber(number.epoch, number.counter + 1)
         return number
+
+    def _create_epoch(self, *, is_consecutive: bool) -> int:
+        if is_consecutive and self._last_public_epoch is not None:
+            epoch = self._last_public_epoch + 1
+        else:
+            newest_epoch = max(self._manifests.sequences.epochs, default=0)
+            epoch = create_epoch(self._context.get_wall_time(), self._context.rng, newest_epoch)
+        if is_consecutive:
+            self._last_public_epoch = epoch
+        return epoch
 
     def _choose_owners(self, program_key: Hashable, entries: Sequence[FileEntry]) -> Hashable:
         placement = self._context.placement
@@ -60,7 +70,7 @@ class SequenceAllocator:
             frozenset(tuple(placement.rank_relays(site, index)[:2]) for index in indexes)
             for site in self._context.config.sites
         )
-        self._owner_change_count += owners != self._last_owners
-        self._last_owners = owners
-        has_epoch = (True, program_key, owners) in self._next_numbers or len(self._next_numbers) < _MAX_EPOCHS
-        return owners if self._owner_change_count > MAX_OWNER_CHANGES and has_epoch else None
+        last_owners, change_count = self._owner_changes.get(program_key, (None, 0))
+        change_count += owners != last_owners
+        self._owner_changes[program_key] = owners, change_count
+        return owners if change_count > MAX_OWNER_CHANGES else None

@@ -144,6 +144,7 @@ async def _replicate_batches(
             state,
             revoked_token_ids=revocations.token_ids,
             is_ready=is_ready,
+            has_peer_without_sections=backend.peers.has_peer_without_sections,
             advertisement=backend.advertisement,
         )
         if state != published:

@@ -38,6 +38,8 @@ class CutoutReply(Message, frozen=True):
 class GatewayStatus(msgspec.Struct, frozen=True):
     load: int
     is_current: bool
+    cursor_version: int = 2
+    """The highest that the sender decodes."""
 
 
 class RevocationQuery(Message, frozen=True):
