@@ -150,5 +150,5 @@ fluxes and the status `ok`. Reading a private copy would be exact, but every wor
 hashes its mappings again when the job ends, also after an error. A repair replaces the file and leaves the mapped one damaged, so the second hash still fails.
 At the 4.4 GB/s above, this adds about 7 ms for each stored file of 32 MB. That is computed, not timed. A science file that is read from the relay's memory is not hashed.
 
-A gateway's watch lists are also hashed once and stay mapped, for as long as a stream uses them. Bit rot reaches such a stream if the kernel drops a page and reads it again.
-That is not fixed: a hash for each batch would cost the fan-out too much, and private copies would let the disk quotas exceed the memory.
+A gateway's watch lists stay mapped for as long as a stream uses them, and bit rot reaches such a stream if the kernel drops a page and reads it again.
+`OpenSelection.verify_segments` therefore compares a fast checksum before each batch and search.

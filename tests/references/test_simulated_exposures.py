@@ -102,6 +102,16 @@ def test_released_exposure_ignores_the_supersession_and_the_withdrawal_of_the_fi
     )
 
 
+def test_image_that_has_only_reusing_files_is_withdrawn_with_their_release():
+    """The client gives such files an ID of their own if theirs belongs to another instrument."""
+    cluster, image = create_image()
+    deliver_exposure(image, 1, withheld=WithheldReason.KEY_REUSED)
+    cluster.scheduler.advance_clock(10.0)
+    reply = send_reprocessing(cluster, "keyed", RELEASE)
+    assert (reply.detectors, reply.has_more) == (NAMES, False)
+    assert complete_request(cluster, "keyed").withdrawal.image_ids == ("keyed", "keyed+supp1")
+
+
 def test_file_that_is_released_later_joins_its_exposure():
     cluster, image = create_released_image(NAMES[:2])
     deliver_exposure(image, 2, NAMES[2:])

@@ -11,12 +11,14 @@ from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch, Column, DetectorResult, DetectorStatus, Footprint
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import SupplementaryManifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.search.exposure_coverage import _read_footprints
 from polaris_relay.search.index import MIN_BATCHES_PER_FILE, AlertIndex
 from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
 from polaris_relay.search.sources import SourceReader
+from polaris_relay.storage.batch_files import get_batch_path
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from tests.search.visits import compute_corners, create_wcs
@@ -138,6 +140,20 @@ def test_released_exposure_with_the_readout_time_of_the_first_has_its_own_point(
         "image",
         "image+supp3",
     ]
+
+
+def test_coverage_reports_a_corrupt_batch_for_its_repair(tmp_path):
+    """K853."""
+    sequence, sources = SequenceNumber(1, 0), SourceReader(tmp_path, AlertIndex(tmp_path))
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        store.put_batch(
+            create_committed_batch(Batch(image_id="image", results=(create_result(),)), sequence, 5)
+        )
+        store.commit()
+    get_batch_path(tmp_path, sequence).write_bytes(b"corrupt")
+    with pytest.raises(RetryableError):
+        _read_footprints(sources, "image")
+    assert list(sources.index.take_unreadable()) == [sequence]
 
 
 @pytest.mark.parametrize(("readout_time", "expected_id"), [(5, "image"), (9, "image+supp1")])

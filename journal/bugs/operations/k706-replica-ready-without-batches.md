@@ -7,3 +7,7 @@ The 49 were from the seconds of a summit host's death. Presumably their batches 
 
 A replica with siblings is now ready when it also has the batches that peers had advertised at the moment when its manifests were complete. The set only shrinks, so a steady load cannot keep it waiting.
 Requiring that it lack no advertised batch at all would never hold at 22 a second.
+
+**A single ledger** had the same alarm, which the simulator showed for 0.4 to 0.5 s after an empty start: it read the manifests from its relays before any peer had advertised their batches.
+Its status now counts no sealed image as overdue in its first 10 s, nor while it has not recovered and is fetching batches from a reachable site. The other sites still report a real one.
+`tests/health/test_image_counts.py` shows it.

@@ -32,3 +32,5 @@ and a release is checked before it is recorded.
 **Cost.** An optional field in manifests and outcomes. Exposures with equal times that 0.7.0 released stay merged in light curves.
 
 **Tests.** `tests/references/test_simulated_exposures.py`, `tests/search/test_light_curves.py`.
+
+An image whose files all reuse a key, such as `ID+CHECKSUM`, has no other exposure. Its release is its own exposure, so `withdraw` of that ID still retracts the alerts.

@@ -1,6 +1,7 @@
 """`polaris fetch`."""
 
 import asyncio
+import dataclasses
 import re
 import sys
 import time
@@ -139,7 +140,7 @@ def _fetch_images(
 
 
 def _select_images(
-    options: ImageOptions, gateway: GatewayOptions, is_batch: bool
+    options: ImageOptions, gateway: GatewayOptions, is_batch: bool, has_packets: bool
 ) -> tuple[list[ImageListing], RetryableError | None]:
     """Return the images that can be fetched, and why they are not all that `options` select."""
     from polaris_relay.client.subscriber import IncompleteListingError
@@ -152,6 +153,12 @@ def _select_images(
                 error = RetryableError(
                     f"{len(pending_ids):,} images have no batch yet, such as {pending_ids[0]}"
                 )
+        if has_packets and options.problems:
+            # No withdrawn image has a kind of problem, and the file of an earlier download must be renamed.
+            unselective = dataclasses.replace(options, problems=None)
+            with unselective.list_images(gateway.resolve_access(is_operator=True)) as listed:
+                withdrawn = {image.image_id: image for image in listed if image.withdrawn_by}
+                images = list(({image.image_id: image for image in images} | withdrawn).values())
     except IncompleteListingError as raised:
         error = raised
     if not (images or error):
@@ -305,7 +312,7 @@ def fetch_data(
     elif is_reference:
         raise InvalidInputError("--reference needs an ID")
     else:
-        images, selection_error = _select_images(image_options, gateway, is_batch)
+        images, selection_error = _select_images(image_options, gateway, is_batch, has_packets)
         identifiers = [image.image_id for image in images] if is_batch else list_exposure_ids(images)
     uses_gateway = is_batch or ":" in (identifier or "")
     if uses_gateway and (is_reference or site is not None):

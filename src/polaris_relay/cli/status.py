@@ -18,7 +18,7 @@ from polaris_relay.health.cluster import ClusterHealth, LinkHealth
 from polaris_relay.health.problems import format_names
 from polaris_relay.health.sites import Backlog, SiteHealth, describe_unprocessed
 from polaris_relay.health.timeliness import AlertState, describe_detectors, describe_timeliness
-from polaris_relay.model.api import NodeStatus
+from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
@@ -32,6 +32,11 @@ def _format_backlog(backlog: Backlog) -> str:
     return f"{prefix}{backlog.image_count:,} ({format_bytes(backlog.size_bytes)})"
 
 
+def _format_held_images(status: SiteStatus) -> str:
+    held_count = status.held_count - status.held_supplement_count
+    return f"{held_count:,}/{status.image_count - status.supplement_count:,}"
+
+
 def _count_live_nodes(nodes: list[NodeStatus]) -> str:
     return f"{sum(node.is_up for node in nodes)}/{len(nodes)}"
 
@@ -43,7 +48,7 @@ def _describe_site(name: str, site: SiteHealth) -> list[object]:
         name,
         f"{site.state}, {site.limitation}" if site.limitation else site.state,
         _count_live_nodes(site.nodes),
-        status and f"{status.held_count:,}/{status.image_count:,}",
+        status and _format_held_images(status),
         status and f"{status.second_copy_count:,}",
         None if not status or status.object_store_count is None else f"{status.object_store_count:,}",
         status and f"{status.evicted_count:,}",

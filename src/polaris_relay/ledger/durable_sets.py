@@ -31,6 +31,8 @@ class DurableSets:
     manifests = _DurableSet("manifests")
     images = _DurableSet("images")
     """The manifests that need a batch."""
+    supplements = _DurableSet("supplements")
+    """Those of `images` that are supplementary. Release 0.7.0 and earlier ones recorded none."""
     references = _DurableSet("references")
     """The manifests that add or retire a reference."""
     distributed = _DurableSet("distributed")

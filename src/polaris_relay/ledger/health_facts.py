@@ -27,6 +27,14 @@ def is_awaiting_reports(core: LedgerCore, now: float) -> bool:
     return not core.holdings.has_all_relays and now < core.context.start_time + _STARTUP_GRACE_S
 
 
+def is_copying_batches(core: LedgerCore, now: float) -> bool:
+    """Whether an image may lack its batch only here, because the ledger may have lost its disk."""
+    if now < core.context.start_time + _STARTUP_GRACE_S:
+        return True
+    has_source = bool(core.inventories.reachable_sites) and not core.publisher.is_recovered
+    return has_source and bool(core.publisher.known_sequences - core.batches.sequences)
+
+
 def count_relay_objects(core: LedgerCore, relay: str) -> int | None:
     """Return `NodeStatus.object_count`. An object counts until the relay has said that it has no file."""
     unsealed_keys = core.ingest.list_unsealed_keys(relay) if core.ingest else []

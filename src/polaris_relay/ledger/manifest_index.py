@@ -60,6 +60,8 @@ class ManifestIndex:
             self._sets.images = self._sets.images.with_membership(
                 sequence, isinstance(manifest, BatchManifest)
             )
+            if get_parent_id(manifest) and is_supplement_id(manifest.object_id):
+                self._sets.supplements = self._sets.supplements.with_number(sequence)
             self._sets.references = self._sets.references.with_membership(
                 sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )

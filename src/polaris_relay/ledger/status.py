@@ -177,7 +177,9 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
     unavailable = EMPTY_SEQUENCES if is_awaiting_reports else health_facts.find_unavailable_images(core)
     stalled = _list_stalled_submissions(core, ObjectKind.IMAGE)
     partial_ids = health_facts.list_image_ids(core, core.contents.incomplete, stalled)
-    overdue = core.overdue_images.find_overdue_images(now)
+    supplements = (core.context.sets.supplements & core.manifests.images) - core.images.superseded
+    is_copying = health_facts.is_copying_batches(core, now)
+    overdue = EMPTY_SEQUENCES if is_copying else core.overdue_images.find_overdue_images(now)
     overdue_submissions = [item for item in stalled if _is_submission_overdue(core, item, now)]
     return SiteStatus(
         site=core.context.site,
@@ -237,6 +239,8 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         manifest_merge_ages_s={site: now - time for site, time in core.ingest.merge_times.items()}
         if core.ingest
         else {},
+        supplement_count=len(supplements),
+        held_supplement_count=len(supplements & inventory.receipts),
         withheld_count=len(core.withheld),
         withheld_reasons=core.withheld.count_newest_reasons(),
         second_copy_count=_count_second_copies(core, inventory.duplicated),

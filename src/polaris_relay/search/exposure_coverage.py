@@ -25,7 +25,7 @@ from polaris_relay.search.coverage import (
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES
 from polaris_relay.search.light_curves import find_exposure_id
 from polaris_relay.search.sources import SourceReader
-from polaris_relay.storage.readers import BatchReader, read_batch
+from polaris_relay.storage.readers import BatchReader
 
 
 def find_coverage(
@@ -84,7 +84,7 @@ def _read_footprints(sources: SourceReader, image_id: str) -> tuple[str, list[De
     outcome = header.summary.outcome
     if (parent and parent.readout_time != header.readout_time) or (outcome and outcome.exposure_index):
         exposure_id = image_id  # Its files have reused the parent's key.
-    footprints = list_footprints(read_batch(sources.directory, header.sequence).decode_batch().results)
+    footprints = list_footprints(sources.index.read_batch(header.sequence).batch.results)
     return exposure_id, [item for item in footprints if item.corners]
 
 

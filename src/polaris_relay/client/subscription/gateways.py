@@ -246,7 +246,7 @@ class GatewayPool:
         except (RetryableError, NotFoundError):
             if not incomplete_replies:
                 raise
-            url, response, body = incomplete_replies[0]
+            url, response, body = max(incomplete_replies, key=lambda reply: len(reply[2]))
         else:
             body = await read_response(url, response)
         warnings = response.headers.getall(WARNING_HEADER, [])

@@ -83,7 +83,7 @@ function renderSite(snapshot, name, index) {
         : createElement("span", { class: "badge" }, isPublishing ? "publishing" : role),
       state !== "up" && createElement("span", { class: `badge ${state}` }, state),
     ),
-    renderRow("Images held", status ? formatInteger(status.held_count) : "unknown"),
+    renderRow("Images held", status ? formatInteger(status.held_count - status.held_supplement_count) : "unknown"),
     renderRow("Backlog", formatBacklog(backlog)),
     renderRow("Drains in", backlog?.image_count ? drainTime : "–"),
     unprocessedCount && renderRow("Unprocessed", unprocessedCount, { class: "wrapping" }),

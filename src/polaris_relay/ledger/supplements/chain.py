@@ -24,10 +24,16 @@ from polaris_relay.ledger.supplements.exposures import (
 from polaris_relay.ledger.supplements.rivals import convert_to_image
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import ConflictError, RetryableError
-from polaris_relay.model.file_origin import FileOrigin
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason, is_other_exposure
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import BatchManifest, ImageManifest, get_withdrawal
+from polaris_relay.model.manifest import BatchManifest, FileEntry, ImageManifest, get_withdrawal
 from polaris_relay.model.withdrawals import Withdrawal
+
+
+def _is_withheld_reuse(entry: FileEntry) -> bool:
+    return (
+        not entry.detector and entry.origin is not None and entry.origin.withheld is WithheldReason.KEY_REUSED
+    )
 
 
 def _is_superseding(manifest: BatchManifest) -> bool:
@@ -51,6 +57,19 @@ class SupplementChain(NamedTuple):
         return self._replace(released_key=None if is_own else key)
 
     def select_new_exposure(self, origin: FileOrigin) -> "SupplementChain":
+        """Return the chain of a released exposure without a batch.
+
+        An image that has only files which reuse a key takes the labels of the first, and is that exposure.
+        """
+        own = self.select_exposure(None)
+        entries = [
+            e for item in own.manifests for e in item.batch_entries if e.detector or e.archived_detector
+        ]
+        is_vacant = all(map(_is_withheld_reuse, entries)) and not own.is_withdrawn
+        if is_vacant and entries and not is_other_exposure(origin, entries[0].origin):
+            exposure = own.parent.exposure
+            if not exposure.has_other_labels(replace(exposure, field=origin.field, band=origin.band)):
+                return own
         keys = [get_exposure_key(batch.manifest) for batch in self.batches]
         return self.select_exposure(create_exposure_key(origin, keys))
 
