@@ -4,9 +4,10 @@ from msgspec.structs import replace
 from polaris_relay.cli.report import _print_instruments
 from polaris_relay.cli.time_range import parse_time_range
 from polaris_relay.client.operations.listing import Listing, merge_summaries
-from polaris_relay.client.operations.report import create_report
+from polaris_relay.client.operations.report import create_report, select_late_logs
 from polaris_relay.config.cluster import InstrumentConfig
 from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.deliveries import Delivery
@@ -43,6 +44,18 @@ def test_overdue_image_lowers_the_on_time_share_and_a_fresh_one_does_not(config)
     assert report.on_time_share == pytest.approx(1 / 3)
     assert (report.late_image_ids, report.pending_image_ids) == (["late"], ["overdue", "fresh"])
     assert report.latency_s == {"p50": 2, "p99": 61, "max": 61}
+
+
+def test_report_names_the_site_whose_ledger_has_lost_its_outage_records():
+    """K893."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.scheduler.advance_clock(100.0)
+    cluster.restart_ledger(MAIN)
+    cluster.lose_disk(BASE)
+    statuses = (get_site_status(item.machine, cluster.scheduler.now) for item in cluster.ledgers.values())
+    start_times = {status.site: status.outage_log_start_time for status in statuses}
+    assert list(select_late_logs(start_times, 0.0)) == ["base"]
+    assert not select_late_logs(start_times, start_times["base"] + 1)
 
 
 def test_withdrawn_alerts_are_counted_apart(config):

@@ -19,6 +19,7 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
+from tests.expected_failures import parametrize_trigger
 
 pytestmark = [pytest.mark.slow, pytest.mark.asyncio(loop_scope="module")]
 
@@ -84,6 +85,14 @@ async def test_selection_warns_of_images_that_state_no_instrument(harness, instr
             caplog.clear()
             await send_request()
             assert ("are not selected: omitted_count=1" in caplog.text) == (instrument is not None)
+
+
+@parametrize_trigger("start", "earliest", "latest", "K953: a live stream has no warnings of its own")
+async def test_stream_warns_that_its_selection_omits_images_without_an_instrument(harness, start, caplog):
+    async with AsyncSubscriber(*harness.access, instrument="north", start=start, follow=False) as subscriber:
+        async for _ in subscriber:
+            pass
+    assert "state no instrument" in caplog.text
 
 
 async def test_listing_selects_an_instrument(harness):

@@ -3,11 +3,13 @@
 import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.storage.catalog import Catalog
 
 _STATE_PREFIX = "outage/"
+_START_KEY = "outage-log-start"
 _MAX_OUTAGE_COUNT = 10_000
 _STARTUP_GRACE_S = 30.0
 """Time after a start in which a link that has not been seen yet does not count as down."""
@@ -26,6 +28,11 @@ class OutageLog:
         self._link_names = [
             name for name, link in config.links.items() if site in link.sites and link.role == "relay"
         ]
+        if (record := catalog.list_state(_START_KEY).get(_START_KEY)) is None:
+            is_upgrade = bool(catalog.list_objects(ObjectKind.IMAGE, None, None, 1))
+            catalog.put_state(_START_KEY, record := msgspec.json.encode(0.0 if is_upgrade else wall_time))
+        self.first_time = msgspec.json.decode(record, type=float)
+        """Since when this catalog has had records. 0 if an earlier release created it."""
         self._unseen_links = set(self._link_names)
         stored = catalog.list_state(_STATE_PREFIX)
         self._outages = {key: msgspec.json.decode(stored[key], type=LinkOutage) for key in sorted(stored)}

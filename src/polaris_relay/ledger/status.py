@@ -239,6 +239,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         manifest_merge_ages_s={site: now - time for site, time in core.ingest.merge_times.items()}
         if core.ingest
         else {},
+        outage_log_start_time=core.outages.first_time,
         supplement_count=len(supplements),
         held_supplement_count=len(supplements & inventory.receipts),
         withheld_count=len(core.withheld),

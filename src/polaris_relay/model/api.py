@@ -429,6 +429,8 @@ class SiteStatus(msgspec.Struct):
     """Whether each camera's watcher is up, by HOST:DIRECTORY. Reported by the summit only."""
     watcher_problems: dict[str, WatcherProblems] = {}
     """Of the watchers that are up and have any."""
+    outage_log_start_time: float = 0.0
+    """The ledger has no record of earlier outages."""
     supplement_count: int = 0
     """The supplementary images among `image_count`. They have no files, so displays leave them out."""
     held_supplement_count: int = 0

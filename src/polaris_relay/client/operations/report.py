@@ -1,5 +1,7 @@
 """The night report: images, the on-time share, link outages and the completeness of each site."""
 
+import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -21,13 +23,17 @@ from polaris_relay.health.timeliness import (
 )
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch_outcome import ProblemCount
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
 from polaris_relay.model.repairs import is_repaired
+from polaris_relay.model.times import format_time
 
 logger = logging.getLogger(__name__)
 
 REPORTED_PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
+_CLUSTER_START_S = 15.0
+"""The ledgers of a new cluster start within this time."""
 
 
 class InstrumentReport(msgspec.Struct):
@@ -71,6 +77,8 @@ class NightReport(msgspec.Struct, kw_only=True):
     outages: list[LinkOutage]
     copy_counts_by_site: dict[str, dict[CopyState, int]]
     unreachable_sites: dict[str, str]
+    outage_log_start_times: dict[str, float] = {}
+    """By site, the time before which its ledgers have lost their records, so that `outages` may lack some."""
 
 
 async def fetch_report(
@@ -87,7 +95,30 @@ async def fetch_report(
     outages = await client.list_cluster_outages(
         name for site in reachable_sites for name in client.config.list_ledgers(site)
     )
-    return create_report(client.config, listing, outages, since=since, until=until, wall_time=time.time())
+    report = create_report(client.config, listing, outages, since=since, until=until, wall_time=time.time())
+    start_times = await asyncio.gather(*(_fetch_outage_log_start(client, site) for site in reachable_sites))
+    report.outage_log_start_times = select_late_logs(
+        dict(zip(reachable_sites, start_times, strict=True)), since
+    )
+    for site, start_time in report.outage_log_start_times.items():
+        logger.warning(
+            "outages may be missing: the records of site %s begin at %s", site, format_time(start_time)
+        )
+    return report
+
+
+async def _fetch_outage_log_start(client: AsyncOperatorClient, site: str) -> float:
+    start_times = [time.time()]
+    for ledger in client.config.list_ledgers(site):
+        with contextlib.suppress(RetryableError):
+            start_times.append((await client.get_ledger_status(ledger)).outage_log_start_time)
+    return min(start_times)
+
+
+def select_late_logs(start_times: dict[str, float], since: float) -> dict[str, float]:
+    """Return those of `start_times`, by site, that follow both `since` and the first start of the cluster."""
+    min_time = max(since, min(start_times.values(), default=0.0) + _CLUSTER_START_S)
+    return {site: start_time for site, start_time in start_times.items() if start_time > min_time}
 
 
 def create_report(
