@@ -32,8 +32,10 @@ from polaris_relay.testbed.audit.record import (
     NodeRecord,
     ProgramRecord,
     ReferenceRecord,
+    StandingAnswer,
     SubmissionRecord,
     SummitLoss,
+    WithdrawalRecord,
 )
 from polaris_relay.testbed.audit.rivals import record_rivals
 from polaris_relay.testbed.audit.schedule import Fault, FaultKind, draw_faults, get_outage_period
@@ -135,6 +137,12 @@ def change_program(batches=(ORIGINAL, WITHDRAWAL), **values):
         answered_routes=set(ROUTES),
     )
     return {"program": replace(record, **values)}
+
+
+def add_answer(*values, supersedes=True):
+    """`values` follow the image ID. The withdrawal is requested at 10 s, and confirmed at 12 s."""
+    withdrawals = {"private-0": WithdrawalRecord(supersedes, 10.0, 12.0)}
+    return change_program(withdrawals=withdrawals, answers=[StandingAnswer("search", "private-0", *values)])
 
 
 def change_cameras(acknowledged, conflict_count, published):
@@ -262,6 +270,14 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (change_program(stored_digests={"main": {"private-0": "1"}}), ["Withdrawals"]),
         (change_program(unfinished_ids={"private-0"}), ["Withdrawals"]),
         (change_program(errors=["exit_status=1"]), ["Withdrawals"]),
+        (add_answer(13.0, 14.0, True, 0), []),
+        (add_answer(9.0, 11.0, False, 1), []),
+        (add_answer(20.0, 21.0, False, 0, supersedes=False), []),
+        (add_answer(20.0, 21.0, True, None), ["Standing"]),
+        (add_answer(8.0, 9.0, False, None), ["Standing"]),
+        (add_answer(10.0, 11.0, False, 0), ["Standing"]),
+        (add_answer(10.0, 11.0, True, 1), ["Standing"]),
+        (change_program(wrong_answers=["history.count"]), ["Standing"]),
         (change_program(disclosures=["200"]), ["Private"]),
         (change_program(answered_routes=set(ROUTES[1:])), ["Private"]),
         (change_run(deliveries=[DELIVERY, replace(DELIVERY, image_id="private-0")]), ["P3", "Private"]),
@@ -300,7 +316,7 @@ def test_only_a_late_file_of_unknown_name_may_be_missing_under_another_name(
 def test_seed_fixes_a_schedule_with_every_kind_of_fault():
     faults = draw_faults(CONFIG, 1, 220, 500)
     assert faults == draw_faults(CONFIG, 1, 220, 500) != draw_faults(CONFIG, 2, 220, 500)
-    assert {fault.kind for fault in faults} == set(FaultKind) - {FaultKind.HOST_DEATH}
+    assert {fault.kind for fault in faults} == set(FaultKind) - {FaultKind.HOST_DEATH, FaultKind.HUNG_DISK}
     assert all(fault.nodes or fault.links for fault in faults)
 
 

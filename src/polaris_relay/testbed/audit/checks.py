@@ -13,6 +13,7 @@ from polaris_relay.testbed.audit.paths import compute_uptime_s
 from polaris_relay.testbed.audit.private_program import check_privacy, check_withdrawals
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, SubmissionRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
+from polaris_relay.testbed.audit.standing_alerts import check_standing_alerts
 from polaris_relay.testbed.audit.workload import Disturbance, IngestMethod
 from polaris_relay.testbed.scenario import checker
 from polaris_relay.testbed.scenario.record import ImageRecord, RunRecord
@@ -274,6 +275,7 @@ CHECKS: dict[str, Callable[[AuditRecord], Iterator[str]]] = {
     "Newest reference is used": check_references,
     "Arrivals skip nothing": check_arrivals,
     "Withdrawals come once and change no batch": check_withdrawals,
+    "Standing alerts in searches, light curves and histories": check_standing_alerts,
     "Private images reach only members": check_privacy,
     "No crash or hang": check_processes,
     "Recovery without an operator": lambda record: iter(record.run.problems),

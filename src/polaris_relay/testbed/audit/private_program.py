@@ -18,7 +18,8 @@ from blake3 import blake3
 from polaris_relay.gateway_api.stream import BatchEnvelope
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.product import ClientError, Product
-from polaris_relay.testbed.audit.record import AuditRecord, MemberDelivery, ProgramRecord
+from polaris_relay.testbed.audit.record import AuditRecord, MemberDelivery, ProgramRecord, WithdrawalRecord
+from polaris_relay.testbed.audit.standing_alerts import StandingAlertReader
 from polaris_relay.testbed.audit.workload import PRIVATE_PROGRAM, get_detector
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.scenario.definition import SubscriberTable
@@ -77,7 +78,10 @@ class PrivateProgram:
             await asyncio.sleep(_REQUEST_INTERVAL_S)
         for operator_count in (2, 1) if command else ():
             arguments = *command, image_id, "--reason", "audit"
+            withdrawal = WithdrawalRecord("--supersede" in command, self._clock.elapsed_s)
+            withdrawal = record.withdrawals.setdefault(image_id, withdrawal)
             await asyncio.gather(*(self._run_command(*arguments) for _ in range(operator_count)))
+            withdrawal.confirmed_s = withdrawal.confirmed_s or self._clock.elapsed_s
         record.unfinished_ids.remove(image_id)
 
     async def _run_command(self, *arguments: object) -> None:
@@ -101,6 +105,8 @@ class PrivateProgram:
                 tasks.create_task(_Member(site, self._clock, self._record).receive_batches(cluster, token))
             for url in cluster.list_gateway_urls():
                 tasks.create_task(self._send_requests(session, url, token))
+                reader = StandingAlertReader(session, url, token, self._record, self._clock)
+                tasks.create_task(reader.send_queries(self._alert_ids))
 
     async def _send_requests(self, session: aiohttp.ClientSession, url: str, member_token: str) -> None:
         """The member's replies show that each request can disclose the image."""

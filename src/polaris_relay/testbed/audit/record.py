@@ -107,6 +107,24 @@ class MemberDelivery(msgspec.Struct, frozen=True):
     withdrawn_image_id: str | None = None
 
 
+class WithdrawalRecord(msgspec.Struct):
+    supersedes: bool
+    requested_s: float
+    confirmed_s: float | None = None
+
+
+class StandingAnswer(msgspec.Struct, frozen=True):
+    """What a complete reply says about the first batch of an image."""
+
+    route: str
+    image_id: str
+    start_s: float
+    end_s: float
+    is_standing: bool
+    replacement_count: int | None = None
+    """None if the route shows no replacement."""
+
+
 class ProgramRecord(msgspec.Struct):
     """The images of the private program."""
 
@@ -123,6 +141,12 @@ class ProgramRecord(msgspec.Struct):
     answered_routes: set[str] = set()
     """Those that have shown a private image to the member."""
     disclosures: list[str] = []
+    withdrawals: dict[str, WithdrawalRecord] = {}
+    answers: list[StandingAnswer] = []
+    history_count: int = 0
+    """The histories that were compared with a search and a listing."""
+    wrong_answers: list[str] = []
+    """Light curves and histories that contradict other replies of their gateway."""
 
 
 class AuditRecord(msgspec.Struct):
