@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import socket
 import time
 from collections import Counter, deque
 
@@ -31,7 +32,7 @@ class CappedSite:
         config = add_caps(create_config(relay_count), **caps)
         self.nodes = [VirtualNode(f"base-relay-{index}", config=config) for index in range(relay_count)]
         self.channels = [node.table.by_link[PRIMARY][0] for node in self.nodes]
-        self.now, self.paused_indexes = 0.0, set()
+        self.now, self.paused_indexes, self.heard_count = 0.0, set(), relay_count
         self._report_delay_s, self._rng = report_delay_s, random.Random(1)
         self._reports = [deque() for _ in self.nodes]
         for node, channel in zip(self.nodes, self.channels, strict=True):
@@ -59,7 +60,9 @@ class CappedSite:
     def _run_step(self, index):
         node, channel, reports = self.nodes[index], self.channels[index], self._reports[index]
         node.now = self.now
-        node.receive_feedback(channel, acknowledged_ids=list(channel.transfers))
+        node.receive_feedback(
+            channel, acknowledged_ids=list(channel.transfers), link_peer_count=self.heard_count
+        )
         node.take_frames(channel)
         while reports and reports[0][0] <= self.now:
             _, sibling, changes = reports.popleft()
@@ -102,6 +105,20 @@ def test_cap_holds_while_the_senders_change(report_delay_s):
             site.add_chunks(index, rng.choice([FRESH_CHUNK, BULK_CHUNK]), 1000)
         rates_mbps.append(site.measure_mbps(0.5).total())
     assert sum(rates_mbps) / len(rates_mbps) == pytest.approx(100, rel=0.1)
+
+
+@pytest.mark.parametrize("is_dead", [False, True], ids=["cut off", "dead"])
+def test_cap_holds_for_relays_that_do_not_hear_each_other(monkeypatch, is_dead):
+    site = CappedSite(2, max_mbps=100)
+    monkeypatch.setattr(site, "_send_report", lambda node: None)
+    for index, node in enumerate(site.nodes):
+        site._reports[index].clear()
+        site.add_chunks(index, BULK_CHUNK)
+        node.scheduler.end_session(node.get_channel(site.nodes[1 - index].name))
+    if is_dead:
+        site.paused_indexes, site.heard_count = {1}, 1
+    site.measure_mbps(2.5)
+    assert site.measure_mbps(2.0).total() == pytest.approx(100, rel=0.1)
 
 
 def test_relay_that_was_paused_regains_its_share():
@@ -190,4 +207,28 @@ async def test_meshes_share_one_cap(stopped_cluster):
     await wait_until(
         lambda: all(len(cluster.nodes[name].handler.received) == chunk_count for name in names[2:])
     )
+    assert 2 * chunk_count * BLOCK_BYTES * 8e-6 / (time.monotonic() - start_time) < 1.1 * cap_mbps
+
+
+@pytest.mark.slow
+async def test_meshes_that_are_cut_off_from_each_other_share_one_cap(stopped_cluster):
+    """Only the upper bound is asserted, because a loaded machine lowers the rate."""
+    cluster, cap_mbps, chunk_count = stopped_cluster, 20, 40
+    config = add_caps(cluster.config, max_mbps=cap_mbps)
+    cluster.config = config = replace(config, links={PRIMARY: config.links[PRIMARY]})
+    sources, destinations = ([f"{site}-relay-{index}" for index in range(2)] for site in ("base", "main"))
+    await cluster.start_nodes(sources[1], *destinations)
+    with socket.create_server((config.nodes[sources[1]].host, 0)) as silent_socket:
+        sibling = replace(config.nodes[sources[1]], port=silent_socket.getsockname()[1])
+        cluster.config = replace(config, nodes=config.nodes | {sources[1]: sibling})
+        await cluster.start_nodes(sources[0])
+        caps = [cluster.nodes[name].mesh._table.caps[PRIMARY] for name in sources]
+        await wait_until(lambda: all(cap._bulk_bucket.site_share < 1 for cap in caps))
+        start_time = time.monotonic()
+        for source, destination in zip(sources, destinations, strict=True):
+            chunks = [create_chunk(index, Urgency.BACKLOG) for index in range(chunk_count)]
+            cluster.nodes[source].handler.add_chunks(destination, chunks)
+            cluster.nodes[source].mesh.notify_chunks(destination)
+        handlers = [cluster.nodes[name].handler for name in destinations]
+        await wait_until(lambda: all(len(handler.received) == chunk_count for handler in handlers))
     assert 2 * chunk_count * BLOCK_BYTES * 8e-6 / (time.monotonic() - start_time) < 1.1 * cap_mbps

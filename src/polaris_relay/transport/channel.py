@@ -404,6 +404,7 @@ class Channel:
             needs_fast_heartbeats=self.needs_fast_heartbeats,
             capped_bytes=usage.capped_bytes,
             accepts_resumption=True,
+            link_peer_count=self.cap.peer_count if self.cap else 0,
         )
         state = (lowest_accepted, feedback.urgent_links, feedback.stream_count, feedback.stall_timeout_s)
         if state != self._sent_state:

@@ -66,6 +66,8 @@ class Feedback(_Header, frozen=True, tag=1):
     """Inside a site: the sender's `LinkCap.create_report` for each of its links that has a cap."""
     accepts_resumption: bool = False
     """False from release 0.6.0."""
+    link_peer_count: Annotated[int, msgspec.Meta(ge=0, le=2**16)] = 0
+    """On a link with a cap: how many nodes of the receiver's site the sender hears on it."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):

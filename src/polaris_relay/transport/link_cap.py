@@ -4,6 +4,7 @@ Each node has a replica of the site's leaky buckets. It charges its own bytes at
 when their feedback reports them. A channel sends at the cap times exp(-debt / _DEBT_SCALE_S), where the debt
 is the time that the bucket needs to drain. The debt settles where the channels' rates add up to the cap, so
 nothing is allocated and an idle relay has no share. See journal/decisions/link-caps.md.
+Nodes that the far end hears, and that cannot hear each other, divide the cap evenly.
 
 Invariants:
 - `max_mbps` has a bucket for each class, which counts no lower class. So bulk never delays a fresh chunk.
@@ -31,18 +32,21 @@ _MAX_DEBT_S = 30.0
 _STEP_S = 0.01
 """The largest chunk in time at the cap, and the longest wait before a bucket is examined again."""
 _REPORT_STEP_S = 0.004
+_CUT_DELAY_S = 2.0
+"""A node that has yet to hear its siblings would charge more than they do, and keep a lower rate."""
 
 
 class _Bucket:
     def __init__(self, rate_mbps: float | None) -> None:
         self.rate_bytes_per_s = (rate_mbps or math.inf) * _BYTES_PER_MEGABIT
         self.own_bytes = self.reported_bytes = 0
+        self.site_share = 1.0
         self._drain_time = self._busy_start_time = -math.inf
         self._channel_debts: dict[Hashable, tuple[float, float]] = {}
         """By channel, what it has sent ahead of its rate, in seconds at the cap, and the time of that."""
 
     def charge_site(self, byte_count: int, send_time: float) -> None:
-        duration_s = byte_count / self.rate_bytes_per_s
+        duration_s = byte_count / self.rate_bytes_per_s / self.site_share
         if self._drain_time < send_time - _MAX_CREDIT_S:
             self._drain_time = self._busy_start_time = send_time - _MAX_CREDIT_S
         # A report that is read late may be of bytes that drained before the bucket was last empty.
@@ -76,6 +80,15 @@ class LinkCap:
         self._limiting = {Priority.ALERT: [alert], Priority.FRESH: [fresh], Priority.BULK: [total, bulk]}
         self._counting = {Priority.FRESH: [fresh, total], Priority.BULK: [total, bulk]}
         self._unsettled_bytes = 0
+        self._cut_time = math.inf
+        self.peer_count = 0
+        """The nodes at the far end of the link that answer."""
+
+    def set_site_share(self, share: float, now: float) -> None:
+        """Limit this node, and the siblings whose reports it gets, to `share` of each cap."""
+        self._cut_time = min(self._cut_time, now) if share < 1 else math.inf
+        for bucket in self._buckets:
+            bucket.site_share = share if now >= self._cut_time + _CUT_DELAY_S else 1.0
 
     @property
     def is_report_due(self) -> bool:

@@ -164,6 +164,11 @@ class Scheduler:
             for name, cap in self._table.caps.items():
                 earlier, report = (item.capped_bytes.get(name, ()) for item in (previous, feedback))
                 cap.handle_report(earlier, report, send_time)
+        elif link is not None and channel.cap:
+            channel.cap.peer_count = sum(other.monitor.is_up for other in self._table.by_link[link])
+            reports = (other.peer_feedback for other in self._table.local if other.monitor.is_up)
+            node_count = 1 + sum(link in report.capped_bytes for report in reports if report)
+            channel.cap.set_site_share(node_count / max(feedback.link_peer_count, node_count), now)
         is_secondary = link is not None and not channel.spec.is_partner
         channel.update_limits(
             self._table.by_link[link][0].estimator.peak_rate if link and is_secondary else 0.0
