@@ -65,7 +65,7 @@ def resume(table, text, quiet=None, earlier=None, principal=PUBLIC):
     """`quiet` has the batches that were published by QUIET_TIME_S, and `earlier` those before the start."""
 
     async def call_method(method, claims, argument):
-        if method.__name__ == "find_sequences_before":
+        if method.__name__ == "find_implied_sequences":
             return earlier
         return quiet if quiet and argument == QUIET_TIME_S else EMPTY_SEQUENCES
 

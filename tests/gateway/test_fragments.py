@@ -114,6 +114,29 @@ async def test_withdrawal_or_second_large_batch_waits_for_the_fragments(config):
     assert reader.image_ids[-3:] == ["0", "6", "7"]
 
 
+@pytest.mark.parametrize("kind", ["large", "late large", "own supplement", "other supplement"])
+@use_virtual_time
+async def test_small_batches_overtake_one_that_waits_for_the_fragments(config, kind):  # noqa: F811
+    """K875."""
+    gateway = Gateway(config)
+    reader = await open_slow_stream(gateway)
+    await gateway.add_batch(LARGE_COUNT)
+    await add_small_batches(gateway, 2)
+    if kind.endswith("large"):
+        await gateway.add_batch(LARGE_COUNT, is_fresh=kind == "large")
+    else:
+        parent_id = "0" if kind == "own supplement" else "1"
+        supplement = replace(create_random_batch("3", 0, 0, 2), parent_image_id=parent_id)
+        with patch.object(test_stream_groups, "create_random_batch", return_value=supplement):
+            await gateway.add_batch(0)
+    await add_small_batches(gateway, 10)
+    await asyncio.sleep(10)
+    check_deliveries(gateway, reader)
+    delays_s = dict(zip(reader.image_ids, gateway.list_delays_s(reader), strict=True))
+    assert max(delays_s[str(index)] for index in range(4, 14)) < 0.5 < delays_s["0"]
+    assert (reader.image_ids.index("3") < reader.image_ids.index("0")) == (kind == "other supplement")
+
+
 @use_virtual_time
 async def test_large_batch_arrives_although_small_ones_exceed_the_rate(config):  # noqa: F811
     gateway = Gateway(config)

@@ -1,4 +1,4 @@
-"""K541. See journal/decisions/late-at-the-subscriber.md for why no gateway can make this test pass."""
+"""K541. See journal/decisions/late-at-the-subscriber.md for why no gateway can make the first test pass."""
 
 import asyncio
 import itertools

@@ -4,10 +4,11 @@ import math
 import pickle
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Hashable
 from functools import partial
+from typing import TypeVar
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 from prometheus_client.core import Metric
 
 from polaris_relay.config.cluster import ClusterConfig
@@ -37,8 +38,11 @@ from polaris_relay.security.file_terms import get_cutout_exposure
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.batch_store import FileBatchStore
 
+T = TypeVar("T")
 _MAX_EDGE_BATCHES = 32
 _PUBLICATIONS_PER_PAGE = 5000
+_MAX_CACHED_LOOKUPS = 16
+_LOOKUP_LIFETIME_S = 30.0
 COUNTER_NAMES = (
     *(
         "requests",
@@ -72,6 +76,7 @@ class GatewayBackend:
         self.certificate = CertificateWatcher(config.nodes[node_name].public_certificate)
         self.on_preview: Callable[[ServedBatch], None] = lambda preview: None
         self._limiter = TokenLimiter()
+        self._lookups = TTLCache[Hashable, SequenceSet](_MAX_CACHED_LOOKUPS, _LOOKUP_LIFETIME_S)
         self._edge_inputs = LRUCache[SequenceNumber, tuple[set[DetectorTask], list[Exposure]]](
             _MAX_EDGE_BATCHES
         )
@@ -152,23 +157,38 @@ class GatewayBackend:
         async with self._limiter.acquire_query_slot(claims):
             return await self.replica.find_sequences_before(readout_time)
 
+    async def find_implied_sequences(self, claims: TokenClaims, readout_time: float) -> SequenceSet:
+        return await self._run_lookup(claims, self.replica.find_sequences_before, readout_time)
+
     async def find_published_by(self, claims: TokenClaims, hint: TimeHint) -> SequenceSet:
+        return await self._run_lookup(claims, self._read_published_by, hint)
+
+    async def _run_lookup(
+        self, claims: TokenClaims, find_sequences: Callable[[T], Awaitable[SequenceSet]], argument: T
+    ) -> SequenceSet:
+        """A client whose request has timed out meanwhile finds the result when it retries."""
+        if (sequences := self._lookups.get(key := (find_sequences, argument))) is None:
+            async with self._limiter.acquire_query_slot(claims):
+                if (sequences := self._lookups.get(key)) is None:
+                    sequences = self._lookups[key] = await find_sequences(argument)
+        return sequences
+
+    async def _read_published_by(self, hint: TimeHint) -> SequenceSet:
         """Read the later batches in pages, so that a cursor from years ago delays no fresh batch."""
         query_store = self.replica.query_store
-        async with self._limiter.acquire_query_slot(claims):
-            sequences = await query_store(lambda store: store.durable)
-            publication_time = (
-                await query_store(partial(GatewayBatchStore.find_publication_time, sequences=hint))
-                if isinstance(hint, tuple)
-                else hint
+        sequences = await query_store(lambda store: store.durable)
+        publication_time = (
+            await query_store(partial(GatewayBatchStore.find_publication_time, sequences=hint))
+            if isinstance(hint, tuple)
+            else hint
+        )
+        after: Publication | None = publication_time, math.inf, 0
+        while after is not None:
+            later, after = await query_store(
+                partial(GatewayBatchStore.list_publications, after=after, limit=_PUBLICATIONS_PER_PAGE)
             )
-            after: Publication | None = publication_time, math.inf, 0
-            while after is not None:
-                later, after = await query_store(
-                    partial(GatewayBatchStore.list_publications, after=after, limit=_PUBLICATIONS_PER_PAGE)
-                )
-                sequences -= later
-            return sequences
+            sequences -= later
+        return sequences
 
     async def get_history_address(self) -> QueryAddress:
         """Streams wait for histories, and those for the index, so neither may wait for an idle core."""

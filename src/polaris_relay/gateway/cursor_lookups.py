@@ -28,7 +28,7 @@ async def resolve_cursor(worker: WorkerState, claims: TokenClaims, text: str) ->
             )
         except ImpliedBatchesError as error:
             arguments = claims, error.start_time_ms / 1000
-            earlier = await worker.backend.call_method(GatewayBackend.find_sequences_before, *arguments)
+            earlier = await worker.backend.call_method(GatewayBackend.find_implied_sequences, *arguments)
             lookups = lookups._replace(earlier=earlier)
         except SketchMismatchError as error:
             hints = [hint for hint in error.hints if hint not in used_hints]

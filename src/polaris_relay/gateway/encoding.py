@@ -58,6 +58,11 @@ _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
 _MAX_FAST_BYTES = 4096
 """Entropy coding gains nothing for a record of at most this size, or for columns that share a block."""
+SLICE_BYTES = 65_528
+"""With its 8 bytes of chunk framing, a slice fills four TLS records."""
+_MIN_TRAILING_FLAG_BYTES = SLICE_BYTES // 2
+"""A shorter event is one slice, whose flag is decided as it is written."""
+_TIMELY_FIELD = b',"late":false'
 _ALL_DETECTORS = "*"
 _ALERT_MEMORY_BYTES = 1250
 """The memory of one alert's columns, Avro record and JSON object."""
@@ -324,6 +329,9 @@ class StreamFormat(Hashable, Protocol):
 
     def encode_event(self, event: ControlEvent) -> bytes: ...
 
+    def set_late_flag(self, last_slice: bytes) -> bytes | None:
+        """Return `last_slice` of a payload with `late` set, or None unless it has `late` as false."""
+
 
 class AvroFormat:
     is_checkpoint_first = False
@@ -372,12 +380,17 @@ class AvroFormat:
     def encode_event(self, event: ControlEvent) -> bytes:
         return stream_codec.encode_event(event, self.codec, self.schema)
 
+    def set_late_flag(self, last_slice: bytes) -> bytes | None:
+        """The reader has the deadline in the Checkpoint."""
+        return None
+
 
 class _EventStreamFormat:
     """Server-sent events. Heartbeats and failures are comments, so every event with data is a batch."""
 
     is_checkpoint_first = True
     has_suffixes = has_fragments = False
+    _trailers = b',"late":false}\n\n', b',"late":true}\n\n'
 
     def __init__(self, is_multiline: bool) -> None:
         """With `is_multiline`, each alert has its own `data:` line. A reader joins them with newlines."""
@@ -391,7 +404,23 @@ class _EventStreamFormat:
         for start in _OBJECT_STARTS if self._is_multiline else ():
             yield
             data = data.replace(start, b"\ndata: " + start)
-        return b"data: %b\n\n" % data
+        if is_late or len(data) < _MIN_TRAILING_FLAG_BYTES:
+            return (yield from self._compress(b"data: %b\n\n" % data))
+        yield
+        # Only at the end of a long event does the gateway know whether it has gone out in time.
+        head = yield from self._compress(b"data: %b" % data.replace(_TIMELY_FIELD, b"", 1)[:-1])
+        trailer = self._trailers[False]
+        while 0 < (len(head) + len(trailer)) % SLICE_BYTES < len(trailer):  # The last slice has all of it.
+            head += yield from self._compress(b" ")
+        return head + trailer
+
+    def _compress(self, data: bytes) -> Steps[bytes]:
+        yield from ()
+        return data
+
+    def set_late_flag(self, last_slice: bytes) -> bytes | None:
+        timely, late = self._trailers
+        return last_slice.removesuffix(timely) + late if last_slice.endswith(timely) else None
 
     def encode_event(self, event: ControlEvent) -> bytes:
         fields = msgspec.structs.asdict(event)
@@ -413,9 +442,10 @@ class _GzipEventStreamFormat(_EventStreamFormat):
         super().__init__(is_multiline)
         self.headers["Content-Encoding"] = "gzip"
         self.preamble = _GZIP_HEADER
+        timely, late = (b"".join(_deflate_segment(trailer)) for trailer in self._trailers)
+        self._trailers = timely, late
 
-    def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
-        data = yield from super().encode_batch(batch, selected, is_late)
+    def _compress(self, data: bytes) -> Steps[bytes]:
         parts = []
         for part in _deflate_segment(data):
             parts.append(part)

@@ -38,8 +38,6 @@ class Transfer(msgspec.Struct):
     sent_count: int
     priority: Priority | None
     """None without an EgressPacer."""
-    is_exclusive: bool = False
-    """Whether a batch waits that may not overtake this one."""
 
 
 def split_payload(payload: bytes, frame_chunk: Callable[[bytes], bytes]) -> list[bytes]:

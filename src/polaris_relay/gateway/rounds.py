@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
-from polaris_relay.gateway.encoding import StreamFormat, encode_checkpoint
+from polaris_relay.gateway.encoding import SLICE_BYTES, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.fragments import (
     EMPTY_FRAGMENT,
     MAX_UNFRAGMENTED_BYTES,
@@ -19,9 +19,6 @@ from polaris_relay.model.sequence import SequenceSet
 
 if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
-
-SLICE_BYTES = 65_528
-"""With its 8 bytes of chunk framing, a slice fills four TLS records."""
 
 
 class Chunk(NamedTuple):

@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol, Self
+from typing import Any, NamedTuple, Protocol, Self
 
 import msgspec
 
@@ -131,6 +131,11 @@ class GatewayState(msgspec.Struct, frozen=True):
         return time.monotonic() < max(self.evidence_expiry_time, self.partial_evidence_expiry_time)
 
 
+class StateChanges(NamedTuple):
+    fields: dict[str, Any]
+    """The new values. That of `held` or `known` is from `SequenceSet.list_changes`."""
+
+
 class StoreSnapshot(msgspec.Struct, frozen=True):
     """What the query process must know besides the batch store's committed files."""
 
@@ -159,7 +164,7 @@ def explain_incompleteness(is_current: bool, missing_count: int) -> str | None:
 class UpdateReceiver(Protocol):
     async def apply_update(
         self,
-        state: GatewayState | None,
+        state: GatewayState | StateChanges | None,
         fresh_batches: list[ServedBatch],
         preview: ServedBatch | None = None,
         arrivals: Sequence[Arrival] = (),

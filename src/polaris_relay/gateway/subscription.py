@@ -31,13 +31,19 @@ from typing import NamedTuple, TypeVar
 from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.cohorts import StreamGroup
-from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
+from polaris_relay.gateway.encoding import (
+    SLICE_BYTES,
+    AvroFormat,
+    EncodedBatch,
+    StreamFormat,
+    encode_checkpoint,
+)
 from polaris_relay.gateway.fragments import EMPTY_FRAGMENT, FRAGMENT_QUEUE_BYTES, Transfer, split_payload
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import Backlog, InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
 from polaris_relay.gateway.payloads import PayloadKey
-from polaris_relay.gateway.rounds import SLICE_BYTES, Chunk, Round, slice_payload
+from polaris_relay.gateway.rounds import Chunk, Round, slice_payload
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
@@ -80,6 +86,7 @@ class _Write(NamedTuple):
     account: Account
     checkpoint: bytes
     cursor: InternedCursor
+    deadline_monotonic: float
     offset: int = 0
     delay_s: float = 0.0
     """To report after the batch."""
@@ -229,7 +236,7 @@ class Subscription:
             transfer.sent_count, self._write_time = transfer.sent_count + 1, time.monotonic()
             uninterrupted_s += self._write_time - start_time
             account.budget.charge_time(self._write_time - start_time, self._write_time)
-            if self._has_change.is_set() and not transfer.is_exclusive:
+            if self._has_change.is_set():
                 return
 
     async def _wait_for_fragment(self, transfer: Transfer) -> None:
@@ -264,8 +271,6 @@ class Subscription:
         transport, max_unsent_bytes = self._transport, 0
         if self._transfer is not None:
             max_unsent_bytes = SLICE_BYTES + RECORD_BYTES * 3  # One fragment, and some small rounds.
-            if not current_round.plan.may_overtake:
-                self._transfer.is_exclusive, max_unsent_bytes = True, -1
         self._was_blocked = transport.get_write_buffer_size() > max_unsent_bytes
         if self._was_blocked or time.time() >= self._claims.expiry_time:
             self.leave_group()
@@ -297,7 +302,8 @@ class Subscription:
             key = current_round.get_payload_key(batch_count, self._format, selector)
             cursor, self._bound_selector = current_round.get_cursor(batch_count), selector
             account = self.bulk_account if current_round.is_replay else self.urgent_account
-            self._interrupted_write = _Write(key, account, checkpoint, cursor, offset)
+            deadline = current_round.plan.deadlines[batch_count]
+            self._interrupted_write = _Write(key, account, checkpoint, cursor, deadline, offset)
             self._payload = self._worker.payloads.intern_payload(key, payloads[batch_count])
             self._sequence, self._is_inside_batch = key.sequence, True
         if offset or batch_count < len(payloads) or transport.get_write_buffer_size() > max_unsent_bytes:
@@ -554,11 +560,13 @@ class Subscription:
     async def _write_batch(self, delivery: _Delivery) -> None:
         self._worker.check_claims(self._claims)
         cursor, checkpoint = self._create_checkpoint(delivery.key.sequence, delivery.deadline_monotonic)
-        await self._write_payload(_Write(delivery.key, delivery.account, checkpoint, cursor))
+        await self._write_payload(
+            _Write(delivery.key, delivery.account, checkpoint, cursor, delivery.deadline_monotonic)
+        )
 
     async def _write_payload(self, write: _Write) -> None:
         size, account, uninterrupted_s = len(self._payload), write.account, 0.0
-        self._is_inside_batch = True
+        self._is_inside_batch, key = True, write.key
         for offset in range(write.offset, size, SLICE_BYTES):
             if self._transport.get_write_buffer_size() and not await self._drain_before_stall():
                 await self._wait_for_reader(write.key)
@@ -571,7 +579,11 @@ class Subscription:
             self._worker.check_claims(self._claims)
             start_time = time.monotonic()
             self._transport.set_cork(size > RECORD_BYTES)
-            self._write_chunk(slice_payload(self._payload, offset, write.checkpoint, self._format))
+            data = slice_payload(self._payload, offset, write.checkpoint, self._format)
+            is_overdue = offset + SLICE_BYTES >= size and start_time > write.deadline_monotonic
+            if is_overdue and (flagged := self._format.set_late_flag(data)):
+                data, key = flagged, key._replace(is_late=True)
+            self._write_chunk(data)
             uninterrupted_s += self._write_time - start_time
             account.budget.charge_time(self._write_time - start_time, self._write_time)
             if not account.is_bulk and not account.budget.get_delay_s(self._write_time):
@@ -580,7 +592,7 @@ class Subscription:
         self._is_inside_batch, self._payload = False, b""
         self.cursor = self._reported_cursor = write.cursor
         self._packet_progress.pop(write.key.sequence, None)
-        self._count_delivery(write.key, size)
+        self._count_delivery(key, size)
 
     def _count_delivery(self, key: PayloadKey, size_bytes: int) -> None:
         self._worker.counters["delivered_batches"] += 1

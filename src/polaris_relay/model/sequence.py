@@ -2,7 +2,7 @@
 
 import random
 from bisect import bisect_right
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -12,6 +12,9 @@ from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 _EPOCH_ORIGIN_TIME = 1_700_000_000
 _EPOCH_TIME_UNIT_S = 2
 _EPOCH_RANDOM_BITS = 32
+_MIN_CACHED_EPOCHS = 128
+_MAX_CACHED_EPOCHS = 1_000_000
+_MAX_CACHED_RESULTS = 256
 
 
 def create_epoch(wall_time: float, rng: random.Random, previous_epoch: int = 0) -> int:
@@ -72,6 +75,23 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     def omit_epochs(self, epochs: Collection[int]) -> "SequenceSet":
         return self.select_epochs(epoch for epoch in self.epochs if epoch not in epochs) if epochs else self
 
+    def list_changes(self, previous: "SequenceSet") -> dict[int, RangeSet]:
+        """Return the counters of each epoch that differs from `previous`. They may be empty."""
+        own, others = self.epochs, previous.epochs
+        if own is others:
+            return {}
+        return {epoch: own.get(epoch, EMPTY_RANGES) for epoch, _ in own.items() ^ others.items()}
+
+    def apply_changes(self, changes: dict[int, RangeSet]) -> "SequenceSet":
+        """The inverse of `list_changes`. The other epochs keep their objects, which compare quickly."""
+        if not changes:
+            return self
+        epochs = self.epochs | changes
+        for epoch, counters in changes.items():
+            if not counters.boundaries:
+                del epochs[epoch]
+        return SequenceSet(epochs)
+
     def __bool__(self) -> bool:
         return bool(self.epochs)
 
@@ -94,6 +114,11 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     def __or__(self, other: "SequenceSet") -> "SequenceSet":
         if len(self.epochs) < len(other.epochs):
             self, other = other, self
+        if len(other.epochs) < _MIN_CACHED_EPOCHS:
+            return self._unite(other)
+        return _apply_cached(SequenceSet._unite, self, other)
+
+    def _unite(self, other: "SequenceSet") -> "SequenceSet":
         own = self.epochs
         if not other.epochs or own == other.epochs:
             return self
@@ -108,6 +133,11 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     def __and__(self, other: "SequenceSet") -> "SequenceSet":
         if len(other.epochs) < len(self.epochs):
             self, other = other, self
+        if len(self.epochs) < _MIN_CACHED_EPOCHS:
+            return self._intersect(other)
+        return _apply_cached(SequenceSet._intersect, self, other)
+
+    def _intersect(self, other: "SequenceSet") -> "SequenceSet":
         others = other.epochs
         if not self.epochs or self.epochs == others:
             return self
@@ -120,9 +150,14 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
         return SequenceSet(epochs)
 
     def __sub__(self, other: "SequenceSet") -> "SequenceSet":
-        own, others = self.epochs, other.epochs
-        if not (own and others):
+        if not (self.epochs and other.epochs):
             return self
+        if len(self.epochs) < _MIN_CACHED_EPOCHS:
+            return self._subtract(other)
+        return _apply_cached(SequenceSet._subtract, self, other)
+
+    def _subtract(self, other: "SequenceSet") -> "SequenceSet":
+        own, others = self.epochs, other.epochs
         if own == others:
             return EMPTY_SEQUENCES
         if len(own) > 2 * len(others):
@@ -151,3 +186,16 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
 
 
 EMPTY_SEQUENCES = SequenceSet()
+_Operation = Callable[[SequenceSet, SequenceSet], SequenceSet]
+_results: dict[tuple[_Operation, int, int], tuple[SequenceSet, SequenceSet, SequenceSet]] = {}
+"""By the IDs of the operands. A value also has the operands, so that no other object gets their IDs."""
+
+
+def _apply_cached(operation: _Operation, first: SequenceSet, second: SequenceSet) -> SequenceSet:
+    """Each tick of a node repeats the same operations on the same sets, most of which have not changed."""
+    if (item := _results.get(key := (operation, id(first), id(second)))) is None:
+        epoch_count = max(len(first.epochs), len(second.epochs))
+        if len(_results) >= min(_MAX_CACHED_RESULTS, _MAX_CACHED_EPOCHS // epoch_count):
+            _results.clear()
+        item = _results[key] = operation(first, second), first, second
+    return item[0]

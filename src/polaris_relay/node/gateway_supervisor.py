@@ -12,6 +12,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.arrival_log import MAX_LOGGED_BATCHES
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, Arrival, GatewayState, ServedBatch, UpdateReceiver
+from polaris_relay.gateway.state_changes import compute_changes
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.rpc import RpcChannel
@@ -91,20 +92,15 @@ class WorkerSupervisor:
 
     async def _send_updates(self, channel: RpcChannel) -> None:
         """Raises RetryableError when the worker has exited or hangs."""
-        sent_state = None
+        sent_state: GatewayState | None = None
         while True:
             self._is_update_due.clear()
             state, batches, self._fresh_batches = self._state, self._fresh_batches, []
             preview, self._preview = self._preview, None
             arrivals = list(self._arrivals)
             self._arrivals.clear()
-            update = channel.call_method(
-                UpdateReceiver.apply_update,
-                None if state is sent_state else state,
-                batches,
-                preview,
-                arrivals,
-            )
+            changes = None if state is sent_state else compute_changes(sent_state or GatewayState(), state)
+            update = channel.call_method(UpdateReceiver.apply_update, changes, batches, preview, arrivals)
             timeout_s = (
                 _START_TIMEOUT_S if sent_state is None else self._config.settings.watchdog_timeout_s / 3
             )
