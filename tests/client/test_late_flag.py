@@ -70,3 +70,20 @@ async def test_stall_while_connecting_makes_only_expired_batches_late(
         stack.push_async_callback(events.aclose)
         _, *deliveries = [await anext(events) for _ in range(3)]
     assert [item.envelope.late for item in deliveries] == [not is_stall_before_request, False]
+
+
+@pytest.mark.parametrize(
+    ("wait_s", "delays_s", "is_late"), [(1, [0, 0], False), (0, [2, 2], True), (1, [2, 1], True)]
+)
+def test_heartbeats_on_an_idle_connection_replace_the_stall_of_the_first(
+    wait_s, delays_s, is_late, monkeypatch
+):
+    """K547. The gateway has delayed its first heartbeat for all of a stall of 6 s."""
+    monkeypatch.setattr(time, "clock_gettime", lambda _: 1000.0)
+    clock = gateway_clock.GatewayClock()
+    clock.add_sample(50.0, stall_s=6.0)
+    for delay_s in delays_s:
+        clock.add_sample(50.0 - delay_s, wait_s=wait_s)
+    envelope = stream.BatchEnvelope("image", "00", TIME, TIME, False, "main", 0, 0, "00", [], None)
+    delivery = stream.BatchDelivery(envelope, b"", "1", 0, deadline_monotonic=53.0)
+    assert clock.update_late_flag(delivery).envelope.late == is_late

@@ -1,5 +1,6 @@
 """One URL that a reverse proxy answers, or whose certificate is invalid, does not decide a request."""
 
+import asyncio
 from datetime import timedelta
 
 import pytest
@@ -8,9 +9,11 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.gateway_api.alert_search import ALERTS_PATH, COMPLETE_HEADER
+from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import CUTOUT_PATH
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import AuthenticationError, InvalidInputError, RetryableError
 from polaris_relay.security.credentials import CA_NAME, get_ca_path, get_certificate_path, get_key_path
 
 NAMES = "main-gateway-0", "base-gateway-0"
@@ -71,3 +74,43 @@ async def test_unverifiable_certificate_is_not_final_while_another_gateway_is_do
     async with AsyncSubscriber([config.nodes[name].url for name in NAMES], "token") as subscriber:
         with pytest.raises(RetryableError, match="CA certificate"):
             await subscriber.fetch_batch("image-0")
+
+
+@pytest.mark.parametrize(("status", "error_type"), [(401, AuthenticationError), (414, InvalidInputError)])
+async def test_stream_fails_if_a_proxy_has_only_ever_refused_it_at_every_url(
+    config, serve_node, status, error_type
+):
+    """K430."""
+
+    async def send_page(request):
+        return web.Response(status=status, text="<html></html>", content_type="text/html")
+
+    urls = [config.nodes[name].url for name in NAMES]
+    await serve_node(NAMES[0], [web.get("/{path:.*}", send_page)])
+    async with AsyncSubscriber(urls, "token", get_ca_path(config)) as subscriber:
+        with pytest.raises(RetryableError):  # The other gateway may return.
+            await subscriber.export_alerts("csv")
+        await serve_node(NAMES[1], [web.get("/{path:.*}", send_page)])
+        with pytest.raises(error_type, match="a proxy refuses every gateway URL"):
+            await asyncio.wait_for(anext(aiter(subscriber)), 60)
+
+
+async def test_upload_that_exceeds_the_rate_is_repeated_before_any_other_request(config, serve_node):
+    """K871. The request that finds the watch list missing takes the last one of the token's burst."""
+    methods, selection = [], SkySelection(SelectionKind.WATCHLIST, b"a,1,2,3\n")
+
+    async def handle_request(request):
+        methods.append(request.method)
+        if methods[-2:] == ["GET", "POST"]:
+            return web.json_response({"error": "limit"}, status=429, headers={"Retry-After": "0"})
+        if request.method == "GET" and "POST" not in methods:
+            return web.json_response({"error": f"lacks {selection.digest}"}, status=424)
+        return web.Response(text="result", headers={COMPLETE_HEADER: "true"})
+
+    await serve_node(NAMES[0], [web.route("*", "/{path:.*}", handle_request)])
+    pool = GatewayPool([config.nodes[NAMES[0]].url], "token", get_ca_path(config), [selection])
+    try:
+        assert await pool.fetch_body(ALERTS_PATH, {}) == b"result"
+    finally:
+        await pool.close()
+    assert methods == ["GET", "POST", "POST", "GET"]

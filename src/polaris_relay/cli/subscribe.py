@@ -128,7 +128,7 @@ async def _consume_batches(
                     raise TimeoutError  # `anext` does not suspend while batches are buffered.
     except TimeoutError:
         if subscriber.gateway_url is None:
-            raise RetryableError(f"no gateway answered within {timeout_s:g} s") from None
+            raise RetryableError(f"no gateway accepted the stream within {timeout_s:g} s") from None
         if max_batch_count is not None or not subscriber.follow:
             raise RetryableError(f"timed out after {timeout_s:g} s: batch_count={batch_count}") from None
 

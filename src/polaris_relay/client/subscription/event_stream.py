@@ -182,7 +182,7 @@ class EventStream:
                     if isinstance(event, Heartbeat):
                         stall_s = meter.stop_measurement()
                         if event.monotonic_time is not None:
-                            clock.add_sample(event.monotonic_time + stall_s)
+                            clock.add_sample(event.monotonic_time, stall_s, wait_s)
                         if await self._replace_stale_start(event):
                             return
                     yield self._record_event(event)

@@ -65,13 +65,26 @@ class GatewayClock:
     def __init__(self) -> None:
         self._offset_s = -math.inf
         """The estimate at local time 0. It advances slightly slower than the local clock."""
+        self._stall_offset_s = self._idle_offset_s = -math.inf
+        """The estimates from the first sample with its stalls, and from the last on an idle connection."""
 
-    def add_sample(self, gateway_time: float) -> None:
-        self._offset_s = max(self._offset_s, gateway_time - (1 - _MAX_DRIFT) * read_local_clock())
+    def add_sample(self, gateway_time: float, stall_s: float = 0.0, wait_s: float = 0.0) -> None:
+        """The sample may have waited for `stall_s` in the socket. The reader has waited `wait_s` for it.
+
+        A stall may overlap the gateway's delay. It counts until two samples agree that waited behind no data.
+        """
+        offset_s = gateway_time - (1 - _MAX_DRIFT) * read_local_clock()
+        self._offset_s = max(self._offset_s, offset_s)
+        if stall_s:
+            self._stall_offset_s = offset_s + stall_s
+        elif wait_s >= _STALL_RESOLUTION_S:
+            if abs(offset_s - self._idle_offset_s) < _STALL_RESOLUTION_S / 2:
+                self._stall_offset_s = -math.inf
+            self._idle_offset_s = offset_s
 
     def update_late_flag(self, delivery: BatchDelivery) -> BatchDelivery:
         """Return `delivery`, with `late` set if its deadline has passed by now."""
-        gateway_time = self._offset_s + (1 - _MAX_DRIFT) * read_local_clock()
+        gateway_time = max(self._offset_s, self._stall_offset_s) + (1 - _MAX_DRIFT) * read_local_clock()
         if delivery.deadline_monotonic is None or gateway_time <= delivery.deadline_monotonic:
             return delivery
         return msgspec.structs.replace(

@@ -80,6 +80,9 @@ _VALIDITY_PERIOD_CODES = (9, 10)
 """OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED, which a renewal or time ends."""
 _UPLOAD_CHUNK_BYTES = 256 * 1024
 _UPLOAD_STALL_TIMEOUT_S = 30.0
+_MAX_LIMITED_UPLOADS = 3
+_REFUSAL_STATUSES = 401, 413, 414, 431
+"""From a proxy, they concern the request itself and not the state of the gateway behind it."""
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 """For streams and status requests, which use a StallTolerantTimeout instead."""
@@ -192,6 +195,8 @@ class GatewayPool:
         self._session: aiohttp.ClientSession | None = None
         self._connected_urls: set[str] = set()
         """The gateways that have ever answered."""
+        self._refusing_urls: set[str] | None = set()
+        """Those whose last reply was a proxy's refusal. None once any request has succeeded."""
         self._demotion_end_times: defaultdict[str, float] = defaultdict(lambda: -math.inf)
         self._unsupported_times: defaultdict[tuple[str, bool], float] = defaultdict(lambda: -math.inf)
         """When a WebSocket was last refused, by URL and whether it was to begin with the stream."""
@@ -295,7 +300,8 @@ class GatewayPool:
         request = StreamRequest(STANDBY_PATHS[request.path], query, request.headers)
         connect = partial(self._get_session().ws_connect, timeout=_SOCKET_TIMEOUT)
         try:
-            return GatewaySocket(await self._send_request(url, *request, connect), is_active=is_active)
+            websocket, self._refusing_urls = await self._send_request(url, *request, connect), None
+            return GatewaySocket(websocket, is_active=is_active)
         except aiohttp.WSServerHandshakeError as error:
             error_type = get_error_type(error.status)
             if error_type is MissingSelectionError:  # Only the body has the selection's digest.
@@ -415,6 +421,14 @@ class GatewayPool:
         return url, result
 
     async def _upload_selection(self, url: str, selection: SkySelection) -> None:
+        """The requests that found the selection missing may have used up the token's rate."""
+        for _ in range(_MAX_LIMITED_UPLOADS):
+            with contextlib.suppress(LimitExceededError):
+                return await self._send_selection(url, selection)
+            await asyncio.sleep(self.delays.get_delay_s(url))
+        return await self._send_selection(url, selection)
+
+    async def _send_selection(self, url: str, selection: SkySelection) -> None:
         async def generate_chunks() -> AsyncIterator[bytes]:
             for offset in range(0, len(selection.document), _UPLOAD_CHUNK_BYTES):
                 yield selection.document[offset : offset + _UPLOAD_CHUNK_BYTES]
@@ -452,13 +466,20 @@ class GatewayPool:
         )
         response = await self._send_request(url, path, query, headers, send)
         if is_gateway_result(path, response):
+            self._refusing_urls = None
             return response
         async with response:
             error_body = await response.content.read(MAX_ERROR_BODY_BYTES)
         self.delays.record_retry_after(url, response.headers)
         error = create_http_error(url, response.status, error_body)
+        if self._refusing_urls is not None:
+            self._refusing_urls.discard(url)
         if isinstance(error, RetryableError) or is_gateway_error(path, response, error_body):
             raise convert_early_expiry(error)
+        if self._refusing_urls is not None and response.status in _REFUSAL_STATUSES:
+            self._refusing_urls.add(url)
+            if self._refusing_urls.issuperset(self.ranking.list_urls()):
+                raise type(error)(f"{error} ({response.content_type}): a proxy refuses every gateway URL")
         raise RetryableError(
             f"{error} ({response.content_type}), probably from a reverse proxy or for a wrong URL"
         )
