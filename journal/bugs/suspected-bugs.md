@@ -50,7 +50,6 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - A reader whom a restored `deployment/` lacks must be added again before `revoke-reader`, which fails clearly until then. The manual has that step.
 - A watched mosaic whose every detector was previewed first becomes no image. Each detector has its alerts once, in its preview.
 - A file that a watcher of release 0.5.0 saved gets no further notice when it moves, because that journal has no digest to verify.
-- In an ocean outage, a burst can fill a small `base` with incomplete images, which it can neither upload to its bucket nor evict. They stay unsaved meanwhile, and `status` names the lack of space.
 
 ## From reading the code, not yet tried
 

@@ -80,3 +80,5 @@ no longer moves to `main` on its way to the archive. Its release reads the first
 A benchmark once listed a copy at `main` that was gone when it read it. A site deletes a surplus copy only after the owner has read its own, so
 the file was still there, on another relay. `polaris fetch` asks the relays in turn, and could miss a file that moved to one that it had already
 asked. It now asks those a second time.
+
+[K765](../bugs/storage/k765-evicting-summit-makes-no-second-copy.md) has the later limits of space, and [K766](../bugs/storage/k766-restart-delays-second-copies.md) the timeout across restarts.

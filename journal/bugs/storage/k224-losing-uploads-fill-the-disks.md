@@ -43,3 +43,13 @@ destroyed before its manifest left. No record of it exists then, and its camera 
 the relay's claims on the object until the next share query. An orphan that was stored before its relay lost its catalog is never indexed again, and stays.
 
 **Tests.** `tests/simulation/test_orphans.py`, and `test_store_names_the_files_that_no_confirmed_manifest_lists` in `tests/storage/test_file_store_corruption.py`.
+
+## The costs of the third fix, revisited
+
+- **A dead host.** A ledger answers once its site has given up a dead relay. A ledger that both siblings have seen down for `relay_replacement_timeout_s` need not answer. A site without a majority still stops every expiry.
+- **Restarts.** The day counts from the newest file's modification time. A file that a ledger keeps is asked about at most once a minute.
+- **A lost catalog.** Once every manifest is confirmed, the store reads the remaining files, so the audit of its rows finds them. Files under `alternates/` are not read.
+- **The residue.** Files of an image without any manifest are no longer deleted by age, also after an upgrade, because they may be its last bytes. They go only when their relay has under four reserves free.
+  An aborted exposure becomes a partial image, so only the loss of the summit's disks leaves such files.
+
+`OrphanQuery.needs_space` and `OrphanReply.dead_ledgers` are new, with defaults that give the old behavior. The tests are in `tests/simulation/test_orphans.py` and `tests/storage/test_catalog_recovery.py`.

@@ -21,9 +21,14 @@ there. Every real restart is on a file system that is writable again.
 If both directories are read-only, only the ledgers can remember. Each keeps the objects for which a relay's process has reported a fault. When
 another process of that relay claims one, the claim counts only after a verification.
 
-**Open.** If no process of a ledger has both seen the fault and outlived the relay's, as when a site's only host is read-only and reboots, every
+A site's only host can be read-only and reboot, so inventories carry those objects too (`ledger/failed_reads.py`). If a later ledger process omits one, every other site stops counting that receipt
+and lists the object, and the site reads it again. The list travels in the inventory that would give the second receipt, so no "saved" lies in between. On a running cluster, with the relay's directories
+immutable and its relay and ledger restarted, release 0.7.0 reported "saved" with one intact copy. Now the reply follows the repair.
+
+**Open.** If no process of a ledger at any site has both learned of the fault and outlived the relay's, as when an isolated site's only host is read-only and reboots, every
 disk equals that of a crash just before the read. No rule can tell the two apart, so the file counts until its next read, like any undetected bit rot.
-Reading every file after each crash would close it, but would withdraw a relay's copies for days after a power cut. That case of
+Reading every file after each crash would close it, but would withdraw a relay's copies for days after a power cut. Reading only the files with two copies would do so for a whole outage's
+images, exactly when they have no third. That case of
 `test_corrupt_file_is_not_claimed_after_a_restart_that_makes_its_file_system_writable` is an expected failure.
 
 **Test.** `tests/storage/test_file_store_corruption.py`: `test_corrupt_file_is_not_claimed_while_its_quarantine_fails` and

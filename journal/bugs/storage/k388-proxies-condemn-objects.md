@@ -54,5 +54,9 @@ repair to the alternate key, which is safe. That is now tested and named.
 
 ## Cost
 
-`has_file`, and an upload of a key that exists, open a `GET` and drop its connection. A store that reports rot as plain `SlowDown`
-is in an outage until an operator deletes the object.
+`has_file`, and an upload of a key that exists, open a `GET` and drop its connection.
+
+## Rot that is reported as `SlowDown`
+
+That was an outage until an operator deleted the object. Throttling applies to a prefix, so after each `SlowDown` the client reads three absent keys that start with the failing one. If the store answers all of them, the
+attempt counts like an `InternalError`. Random throttling can still condemn an intact object, rarely, which costs one transfer. Test: `test_one_key_that_answers_slow_down_is_repaired`.

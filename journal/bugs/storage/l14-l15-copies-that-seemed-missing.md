@@ -13,6 +13,9 @@ The simulator could not have shown such a fault, because it required only two si
 other than an eviction, a release to a bucket or the expiry of an orphan. No schedule has violated that. `tests/simulation/test_releases.py` releases second copies while
 relays restart, and shows that the check fails for a wrong assignment.
 
+It recurred for one of 15,000 copies, and was then measured. One inotify queue followed every name at both relays of a summit that released the second copies of 6,000 files, with five kills of its relays and ledger.
+None of the 6,111 removals took a file's last copy at the site. Meanwhile, 89 passes that listed the files and then opened them found 263 gone. So the pass is what misses a copy.
+
 **L15.** After a site was removed from the configuration, `report` once showed three images missing at `main`, while `status` and `verify` showed none.
 
 It was not reproduced. A fifth site was removed from a running cluster, three images were ingested while `main` was stopped, and the three commands agreed after

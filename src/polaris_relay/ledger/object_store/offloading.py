@@ -17,6 +17,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.object_store.incomplete_images import IncompleteImageReleaser
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.identifiers import ObjectKey
@@ -68,6 +69,9 @@ class Offloader:
         self._config = config
         self._contents = contents
         self._requests = requests
+        self._incomplete = IncompleteImageReleaser(
+            context, manifests, images, holdings, share_queries, inventories, requests
+        )
         self._is_processing_site = context.site in context.config.processing_sites
         self._uploads: set[SequenceNumber] = set()
         self._releases: dict[SequenceNumber, int] = {}
@@ -112,6 +116,7 @@ class Offloader:
             self._start_uploads(now)
             self._start_releases(now)
             self._confirm_revoked_shares()
+            self._incomplete.handle_tick(now, has_other_work=bool(self._uploads or self._releases))
 
     def _confirm_revoked_shares(self) -> None:
         """A lost catalog, or the release of another manifest of the object, leaves files unclaimed."""

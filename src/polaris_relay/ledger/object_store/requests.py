@@ -51,11 +51,12 @@ class BucketRequestTracker:
     def start_upload(
         self, manifest: Manifest, shares: dict[str, list[int]], callback: BucketCallback
     ) -> None:
-        """Upload each file from one of the relays that hold it, according to `shares`."""
+        """Upload each file of `shares` from one of the relays that hold it."""
         holders = {relay: set(indexes) for relay, indexes in shares.items()}
         requests: dict[str, BucketRequest] = {}
         for index, entry in enumerate(manifest.entries):
-            relays = [relay for relay, indexes in holders.items() if index in indexes]
+            if not (relays := [relay for relay, indexes in holders.items() if index in indexes]):
+                continue
             request = BucketRequest(self._context.rng.getrandbits(63), True, [])
             requests.setdefault(relays[index % len(relays)], request).files.append(entry.file)
         self._jobs.append(_Job(manifest, requests, callback))
