@@ -55,6 +55,14 @@ def test_slow_sync_raises_the_budgets_up_to_their_limit():
     )
 
 
+def test_new_images_wait_while_the_work_of_earlier_ones_exceeds_its_budget():
+    events = EventQueue()
+    add_events(events, EventClass.INTAKE, 1000)
+    add_events(events, EventClass.WORK, 300)
+    counts = [Counter(event[0] for event in run_step(events, now))[EventClass.INTAKE] for now in (1, 2, 3)]
+    assert counts[0] == counts[2] > 4 * counts[1] > 0
+
+
 def test_backlog_of_one_instrument_delays_no_other():
     events = EventQueue()
     add_events(events, EventClass.INTAKE, 1000, "burst")

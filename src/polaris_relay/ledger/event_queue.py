@@ -8,6 +8,7 @@ Invariants:
   budget is exhausted and each class has one flow, all events do.
 - A step's events take at most the sum of the budgets, plus one event of each class.
 - Each class with events runs at least one in each step, and its flows take turns.
+- New images get almost no time while the work of earlier ones exceeds its budget.
 - Only a message is ever dropped, which every protocol allows.
 """
 
@@ -128,6 +129,7 @@ class EventQueue(Generic[T]):
         self._numbers = itertools.count()
         self._running: _ClassQueue[T] | None = None
         """The class of the event that `take_event` last returned, until it has been charged."""
+        self._start_time = 0.0
         self._take_time = math.inf
         """When `take_event` last returned."""
 
@@ -169,6 +171,9 @@ class EventQueue(Generic[T]):
             min_s, max_s = BUDGETS_S[event_class]
             queue.budget_s, queue.used_s = min_s + share * (max_s - min_s), 0.0
         intake = self._queues[EventClass.INTAKE]
+        if self.get_wait_s(WORK_CLASSES, self._start_time):  # The last step has left work of earlier images.
+            intake.budget_s = BUDGETS_S[EventClass.OVERDUE][0]
+        self._start_time = now
         for flow, entries in list(intake.flows.items()):
             if now - entries[0].arrival_time > MAX_INTAKE_WAIT_S:
                 self._demote_messages(flow)

@@ -29,7 +29,8 @@ from polaris_relay.protocol.ingest_messages import (
 )
 from polaris_relay.protocol.timers import Timers
 
-MAX_OPEN_OBJECTS = 1024
+MAX_OPEN_OBJECTS = 4096
+"""Each of 1,250 cameras may declare its next images while its last one is still being uploaded."""
 _MAX_SUBMISSIONS_PER_OBJECT = 16
 _SUBMISSION_PREFIX = "submission/"
 _MIN_QUERY_INTERVAL_S = 0.5
