@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -89,6 +90,28 @@ async def test_images_commit_after_restarts_while_main_is_unreachable(tiny_clust
         assert await receive_batches(survey, 2) == {"image-4", "image-5"}
         for site in ("summit", "base"):
             assert not (await wait_for_status(cluster, site, lambda status: True)).is_recovered
+
+
+async def test_summit_with_a_new_vote_log_commits_after_an_attestation_of_new_ids(tiny_cluster):
+    """K63."""
+    cluster = tiny_cluster
+    async with run_survey(cluster) as survey:
+        await survey.observe_image()
+        await cluster.kill_nodes("main")
+        await cluster.kill_nodes("summit-ledger")
+        shutil.rmtree(*cluster.list_data_directories("summit-ledger"))
+        for path in Path(cluster.config.settings.credentials_directory).rglob("summit-ledger.votes-*"):
+            path.unlink()
+        await cluster.start_nodes("summit-ledger")
+        await survey.submit_image()
+        await wait_for_status(
+            cluster, "summit", lambda status: "attest --new-ids" in status.commit_waits.get("image-1", "")
+        )
+        arguments = "attest", "--config", cluster.config_path, "--yes"
+        assert "--new-ids" in await asyncio.to_thread(run_polaris, *arguments, expected_status=1)
+        assert "summit-ledger: attested" in await asyncio.to_thread(run_polaris, *arguments, "--new-ids")
+        assert await receive_batches(survey, 1) == {"image-1"}
+        await survey.observe_image()
 
 
 async def test_alerts_continue_while_one_host_of_each_site_fails(start_cluster):

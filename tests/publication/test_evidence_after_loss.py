@@ -6,7 +6,13 @@ from polaris_relay.health.problems import ProblemKind
 from polaris_relay.health.site_problems import find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.partner import Partner
-from polaris_relay.protocol.publication_messages import AcceptReply, BatchAdvertisement, VoteRequest
+from polaris_relay.protocol.publication_messages import (
+    AcceptReply,
+    AcceptRequest,
+    BatchAdvertisement,
+    BatchTransfer,
+    VoteRequest,
+)
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
@@ -376,3 +382,43 @@ def test_proposer_that_crashed_before_it_stored_its_batch_makes_no_gateway_curre
     assert_never_current(cluster, MAIN_GATEWAY)
     cluster.network.filters.remove(votes)
     assert not list_false_claims(cluster, MAIN_GATEWAY, 20.0)
+
+
+@pytest.mark.parametrize("site", ["base", "main"])
+def test_siblings_of_a_failed_proposer_make_no_gateway_current_without_its_batch(site):
+    """K296. The proposer has served the batch, and the summit is absent."""
+    cluster = RecordingCluster(ledger_counts={site: 3})
+    proposer = cluster.config.list_ledgers(site)[0]
+    for ledger in cluster.ledgers:
+        cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS, source=proposer, destination=ledger)
+    cluster.submit_image_once(Partner.STANDBY if site == "base" else Partner.PRIMARY)
+    cluster.wait_for_commit()
+    cluster.ledgers[proposer].crash_process()
+    stop_sites(cluster, "summit")
+    cluster.advance_past_failover()
+    (other_site,) = GATEWAYS.keys() - {site}
+    gateway = cluster.gateways[GATEWAYS[other_site]]
+    assert not gateway.batches.sequences
+    assert_never_current(cluster, GATEWAYS[other_site])
+    start_sites(cluster, "summit")
+    cluster.wait_until(lambda: gateway.machine.is_current and gateway.batches.sequences, "the batch")
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_voters_that_have_all_lost_their_disks_copy_the_batches_of_the_archive(monkeypatch, ledger_count):
+    """K852. The batches arrive later than the manifests and the files."""
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_counts={"base": ledger_count})
+    image_ids = [cluster.submit_object().key.object_id for _ in range(3)]
+    cluster.wait_for_convergence()
+    monkeypatch.setattr(cluster.checker, "_check_batch_copies", lambda header: None)  # It assumes the budget.
+    transfers = cluster.network.add_filter(BatchTransfer)
+    processes = [item for site in ("summit", *GATEWAYS) for item in cluster.list_site_processes(site)]
+    for process in processes:
+        process.replace_disk(None)
+    cluster.sent.clear()
+    start_sites(cluster, "summit", *GATEWAYS)
+    cluster.scheduler.advance_clock(30.0)
+    assert len(cluster.ledgers[BASE].machine.images.open_images) == len(image_ids)
+    assert not cluster.list_messages(AcceptRequest)
+    cluster.network.filters.remove(transfers)
+    cluster.wait_until(lambda: all(map(cluster.ledgers[BASE].batches.find_header, image_ids)), "the batches")

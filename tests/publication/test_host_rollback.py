@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from polaris_relay.ledger.status import get_object_status, get_site_status
 from polaris_relay.model.partner import Partner, decode_incarnations, decode_partner, encode_token
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.protocol.custody_messages import ManifestDelivery
+from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.protocol.flow_control import ImageWindow
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.publication_messages import Ballot, Origin, PrepareReply, PrepareRequest
@@ -120,7 +120,7 @@ def test_attestation_ends_with_the_process():
         assert len(cluster.checker.published) == image_count
 
 
-def test_ledger_with_a_new_log_refuses_an_attestation_and_status_does_not_suggest_one():
+def test_ledger_with_a_new_log_refuses_an_attestation_of_its_disks_and_status_suggests_that_of_new_ids():
     cluster = RecordingCluster(Scope.SYSTEM)
     cluster.cut_links(*OCEAN_LINKS)
     cluster.replace_dead_hosts(SUMMIT)
@@ -128,7 +128,37 @@ def test_ledger_with_a_new_log_refuses_an_attestation_and_status_does_not_sugges
     cluster.advance_past_failover()
     assert cluster.ledgers[SUMMIT].machine.publisher.vote_log.attest_disks() == ["main"]
     cluster.scheduler.advance_clock(15.0)
-    assert not cluster.checker.published and "attest" not in get_waiting_reason(cluster, submission)
+    reason = get_waiting_reason(cluster, submission)
+    assert not cluster.checker.published
+    assert "`polaris attest --yes`" not in reason and "`polaris attest --new-ids --yes`" in reason
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_attestation_of_new_ids_releases_only_the_images_of_the_running_summit(ledger_count):
+    """K63."""
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_counts={"summit": ledger_count})
+    cluster.cut_links(*OCEAN_LINKS)
+    results = cluster.network.add_filter(ProcessResults)
+    cluster.submit_object()
+    cluster.advance_past_failover()
+    cluster.replace_dead_hosts(*cluster.config.list_ledgers("summit"))
+    cluster.advance_past_failover()
+    cluster.network.filters.remove(results)
+    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    expected_ids = {cluster.submit_object().key.object_id}
+    cluster.scheduler.advance_clock(15.0)
+    assert not cluster.checker.published
+    for ledger in cluster.camera.ledgers:
+        ledger.machine.publisher.attest_new_ids()
+    expected_ids.add(cluster.submit_object().key.object_id)
+    cluster.scheduler.advance_clock(20.0)
+    assert cluster.checker.published.keys() == expected_ids
+    for name in cluster.config.list_ledgers("summit"):
+        cluster.restart_ledger(name)
+    cluster.advance_past_failover()
+    cluster.submit_object()
+    cluster.scheduler.advance_clock(20.0)
+    assert cluster.checker.published.keys() == expected_ids
 
 
 def test_restart_of_one_of_three_ledgers_delays_no_image():

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
+from polaris_relay.publication import publisher
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope
 from tests.publication.recording import RecordingCluster
 
@@ -51,3 +52,11 @@ def test_lost_results_of_a_late_image_are_requested_again_within_seconds():
     cluster, _ = create_waiting_images(20, deadline_s=0.001)
     cluster.network.filters.clear()
     cluster.wait_until(lambda: len(cluster.checker.published) == 20, "the batches", timeout_s=8.0)
+
+
+def test_lost_results_of_an_image_with_a_credit_are_requested_again_however_many_images_are_open(monkeypatch):
+    """K790. The factor stands for a thousand open images."""
+    monkeypatch.setattr(publisher, "_TASKS_PER_REQUEST", 24 * 100)
+    cluster, _ = create_waiting_images(10)
+    cluster.network.filters.clear()
+    cluster.wait_until(lambda: len(cluster.checker.published) == 10, "the batches", timeout_s=20.0)

@@ -1,10 +1,12 @@
 """An ID for which release 0.5.0 has committed two batches. All times are virtual."""
 
 import pytest
+from msgspec import UNSET
 
+from polaris_relay.ledger.ingest import sealing
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.custody_messages import ManifestDelivery
-from polaris_relay.testbed.simulation.checker import PromiseViolationError, SafetyChecker
+from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.ledger_process import create_token
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
@@ -26,6 +28,7 @@ def commit_exposure(cluster, submission, partner, ledger):
 def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, isolation_s):
     """For `isolation_s`, `base` has both manifests and hears of no batch of `main`."""
     monkeypatch.setattr(SafetyChecker, "check_publication", lambda *arguments: None)
+    monkeypatch.setattr(sealing, "decode_incarnations", lambda token: UNSET)  # Release 0.5.0 has none.
     cluster, first, second = create_exposures()
     with inject_bug(SeededBug.NO_VOTE_LOG), inject_bug(SeededBug.NO_FRESHNESS):
         cluster.ledgers[BASE].crash_process()
@@ -48,14 +51,7 @@ def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, 
     assert len(base_batches) == len(main_batches) == 1
 
 
-_WAIT = pytest.mark.xfail(
-    strict=True,
-    raises=PromiseViolationError,
-    reason="K63: main may have committed the rival under release 0.5",
-)
-
-
-@pytest.mark.parametrize("partner", [Partner.STANDBY, pytest.param(Partner.PRIMARY, marks=_WAIT)])
+@pytest.mark.parametrize("partner", Partner)
 def test_rival_image_commits_after_a_restart_of_base_in_an_ocean_outage(partner):
     cluster, first, second = create_exposures()
     commit_exposure(cluster, first, Partner.STANDBY, BASE)

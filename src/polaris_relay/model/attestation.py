@@ -3,6 +3,7 @@
 import msgspec
 
 ATTESTATION_PATH = "/v1/attestation"
+NEW_IDS_PATH = "/v1/attestation/new-ids"
 
 
 class AttestationReply(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.arrivals_api import ArrivalsApi
-from polaris_relay.node.attestation_api import create_attestation_route
+from polaris_relay.node.attestation_api import list_attestation_routes
 from polaris_relay.node.http_server import create_application, enforce_revocations, serve_application
 from polaris_relay.node.ingest_api import IngestApi
 from polaris_relay.node.ledger_api import LedgerApi
@@ -170,7 +170,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
     app.add_routes(ArrivalsApi(ledger.driver).list_routes())
     app.add_routes(VerificationApi(ledger.driver).list_routes())
-    app.add_routes([create_attestation_route(ledger.driver)])
+    app.add_routes(list_attestation_routes(ledger.driver))
     if ledger.is_summit:  # The summit takes pixels while it waits for its admission.
         app.add_routes(ledger.watchers.list_routes())
     else:

@@ -16,10 +16,12 @@ from typing import NamedTuple
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.partner import INCARNATION_BYTES
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.publication_messages import Proposal
 from polaris_relay.publication.catch_up import CatchUp
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
@@ -46,12 +48,13 @@ class BatchRecord:
     def __init__(
         self,
         config: ClusterConfig,
-        node_name: str,
+        replicas: ReplicaMonitor,
         records: MembershipRecords,
         catch_ups: Mapping[str, CatchUp],
         registers: RegisterStore,
         batches: BatchStore,
     ) -> None:
+        self._replicas, node_name = replicas, replicas.node_name
         node, summit_site = config.nodes[node_name], config.get_site(SiteRole.SOURCE)
         self._records = records
         self._name = node_name, f"votes-{node.generation}-batches"
@@ -71,6 +74,8 @@ class BatchRecord:
             self._sequences, self._inherited_acceptances = record
         self._acceptances = set(self._inherited_acceptances)
         """The values that were accepted for the images without a batch."""
+        self._proposers: dict[_Acceptance, set[bytes]] = {}
+        """The incarnations at this site from which this process has accepted each of them."""
         self._recorded_acceptances: frozenset[_Acceptance] = frozenset()
         """Those of this process's last successful update."""
         self._has_recovered = self._lacks_batch = False
@@ -102,13 +107,20 @@ class BatchRecord:
     def find_unreported_batches(self, site: str) -> SequenceSet:
         """Return the accepted values whose commit neither this process nor `site` need know.
 
-        An earlier process may have published its own proposal, and crashed before it stored the batch.
+        An earlier process may have published its own proposal, and crashed before it stored the batch. A
+        sibling may have published its proposal, and failed before its notice left.
         """
+        heartbeats = map(self._replicas.get_heartbeat, self._replicas.list_live_ledgers(self._site))
+        live = {self._replicas.incarnation, *(item.incarnation for item in heartbeats if item)}
         return SequenceSet.from_numbers(
             item.sequence
             for item in self._acceptances
             if item.proposing_site != site
-            and (item.proposing_site != self._site or item in self._inherited_acceptances)
+            and (
+                item.proposing_site != self._site
+                or item in self._inherited_acceptances
+                or not live.issuperset(self._proposers.get(item, ()))
+            )
         )
 
     def handle_tick(self, now: float) -> None:
@@ -122,7 +134,7 @@ class BatchRecord:
 
     def record_acceptances(self, proposals: Iterable[Proposal], now: float) -> bool:
         """Return whether no later process can trust a record that lacks one of `proposals`."""
-        acceptances = set(map(_Acceptance.from_proposal, proposals))
+        acceptances = set(map(self._record_proposer, proposals))
         self._acceptances |= acceptances
         if not acceptances <= self._recorded_acceptances:
             self._write_record(now)
@@ -133,12 +145,20 @@ class BatchRecord:
         for manifest in manifests:
             acceptances = {_Acceptance(manifest.object_id, site, manifest.sequence) for site in self._sites}
             self._acceptances -= acceptances
+            for acceptance in acceptances:
+                self._proposers.pop(acceptance, None)
             if manifest.object_id in self._registers.registers:
                 self._lacks_batch |= acceptances.isdisjoint(self._recorded_acceptances)
 
     def finish_step(self, now: float) -> None:
         if self._lacks_batch:
             self._write_record(now)
+
+    def _record_proposer(self, proposal: Proposal) -> _Acceptance:
+        acceptance = _Acceptance.from_proposal(proposal)
+        if acceptance.proposing_site == self._site:
+            self._proposers.setdefault(acceptance, set()).add(proposal.ballot.owner[:INCARNATION_BYTES])
+        return acceptance
 
     def _write_record(self, now: float) -> None:
         """Update the record, or else delete it, which needs no free space."""
@@ -160,7 +180,7 @@ class BatchRecord:
         """
         registers, batches = self._registers.registers, self._batches
         self._acceptances.update(
-            _Acceptance.from_proposal(accepted)
+            self._record_proposer(accepted)
             for register in registers.values()
             if (accepted := register.accepted) and accepted.header.sequence not in batches.sequences
         )
@@ -169,4 +189,7 @@ class BatchRecord:
             for item in self._acceptances
             if not batches.find_header(item.image_id)
             and (item.image_id in registers or not self._has_recovered)
+        }
+        self._proposers = {
+            item: owners for item, owners in self._proposers.items() if item in self._acceptances
         }

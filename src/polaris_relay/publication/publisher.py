@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.partner import Partner
@@ -53,6 +54,8 @@ _LATE_REQUEST_INTERVAL_S = 6.0
 _REFERENCE_REQUEST_INTERVAL_S = 1.0
 """Between the requests that the arrival of a reference's files brings forward."""
 _MAX_REQUEST_INTERVAL_S = 16.0
+_MAX_CREDIT_INTERVAL_S = 8.0
+"""However many images are open, a lost request or result delays one that has a credit by about this long."""
 _LOG_INTERVAL_S, _LOG_BURST_COUNT = 2.0, 20
 _TASKS_PER_REQUEST = 24
 """The messages of a request cost as much as this many tasks, so that many open images repeat no faster."""
@@ -262,6 +265,11 @@ class Publisher:
         """See `Voter.attest_disks`. A ledger that does not vote waits for no site."""
         return self._voter.attest_disks() if self._voter else []
 
+    def attest_new_ids(self) -> None:
+        if self.vote_log is None:
+            raise InvalidInputError(f"only a summit ledger has a vote log: site={self._site}")
+        self.vote_log.attest_new_ids()
+
     def issue_token(self, now: float) -> bytes:
         """Return the opaque token that an ingest client journals before it first submits an image."""
         return self._voter.issue_token(now) if self._voter else self.replicas.incarnation
@@ -400,6 +408,8 @@ class Publisher:
             _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S,
             task_count + _TASKS_PER_REQUEST * (len(self._images) - 1),
         )
+        if image.wait_cause is None:  # It holds a credit.
+            interval_s = min(interval_s, self.replicas.peers.reply_lag_s + _MAX_CREDIT_INTERVAL_S)
         if waited_s < interval_s:
             return False
         is_overtaken = self._finished_request_time >= image.request_time + interval_s

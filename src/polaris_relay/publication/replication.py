@@ -124,6 +124,10 @@ class BatchReplicator(ABC):
         self._deliveries = DeliveryLog(config, batches, offers.ledgers, self._is_gateway)
 
     @property
+    def offers(self) -> BatchOffers:
+        return self._offers
+
+    @property
     def known_sequences(self) -> SequenceSet:
         return self._offers.known_sequences
 

@@ -8,6 +8,8 @@ Invariants:
 - The ledger votes with one partner only if it is synchronized with the other, or if the log is complete for
   the other and either an operator has attested the disks or the image is fresh: its token names this
   process, and the log lacked the ID when this process started.
+- If an operator has attested that the IDs are new, a fresh image needs no complete log. That equals a log
+  which has returned to a snapshot, and an ID that has no second token.
 - The log has the ID before the ledger promises or accepts. No entry is deleted.
 - Each process adds the IDs of its registers and decisions whenever it becomes synchronized with a partner.
   Only then does the log become complete for that partner.
@@ -40,10 +42,13 @@ def _format_completion_marker(partner: Partner) -> str:
     return f"complete/{partner}"
 
 
-def format_vote_wait(reader: str, site: str, cause: str, *, is_attestable: bool) -> str:
+def format_vote_wait(reader: str, site: str, cause: str, *, is_attestable: bool, is_new: bool = False) -> str:
+    """`is_new` means that the image would be fresh if the log were complete."""
     remedy = f"start most ledgers of {site} or repair the links to it"
     if is_attestable:
         remedy += ", or run `polaris attest --yes` if no summit host was restored or emptied"
+    elif is_new:
+        remedy += ", or run `polaris attest --new-ids --yes` if no camera repeats an ID without its journal"
     return (
         f"it waits until {reader} has read the votes of {site}, because {cause} and {site} may have "
         f"committed the ID: {remedy}"
@@ -69,6 +74,7 @@ class VoteLog:
         """Those for which the log was incomplete when this process started."""
         self._is_read = False
         self.is_attested = False
+        self._are_ids_new = False
         self._rebuild_cursors = dict.fromkeys(Partner, "")
         """For each partner whose rebuild is unfinished, the last decided image ID that was added."""
         self._loss_count = self._log.loss_count
@@ -84,7 +90,7 @@ class VoteLog:
     @property
     def awaited_sites(self) -> tuple[str, ...]:
         """Those whose votes the ledger needs for an image that is not fresh, until an operator attests."""
-        partners = (partner for partner in Partner if partner not in self._incomplete_partners)
+        partners = (partner for partner in Partner if self._admits_fresh_images(partner))
         return tuple(self._catch_ups[partner].site for partner in partners if not self._knows_votes(partner))
 
     @property
@@ -98,6 +104,10 @@ class VoteLog:
         """
         self.is_attested = True
         return [self._catch_ups[partner].site for partner in Partner if not self._knows_votes(partner)]
+
+    def attest_new_ids(self) -> None:
+        """Trust, until this process exits, that a token which names it is the first of its ID."""
+        self._are_ids_new = True
 
     def record_vote(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> bool:
         """Return whether the ledger may vote on `image_id` with `partner`. If so, the entry is durable."""
@@ -148,7 +158,8 @@ class VoteLog:
         if cause := self._find_wait_cause(partner.other, image_id, incarnations):
             is_attestable = partner.other not in self._incomplete_partners
             site = self._catch_ups[partner.other].site
-            return format_vote_wait(self._node_name, site, cause, is_attestable=is_attestable)
+            is_new = self._is_read and self._find_stale_cause(image_id, incarnations) is None
+            return format_vote_wait(self._node_name, site, cause, is_attestable=is_attestable, is_new=is_new)
         if self._log.write_error and not self._has_image(image_id):
             return f"it waits for the vote log of {self._node_name}: {self._log.write_error}"
         return None
@@ -170,8 +181,14 @@ class VoteLog:
         """Return why the ledger may have forgotten a vote on `image_id` with `other`, or None."""
         if self._knows_votes(other):
             return None
-        if other in self._incomplete_partners:
+        if not self._admits_fresh_images(other):
             return "its vote log is new" if self._is_read else "it is still reading its vote log"
+        return self._find_stale_cause(image_id, incarnations)
+
+    def _admits_fresh_images(self, other: Partner) -> bool:
+        return other not in self._incomplete_partners or (self._are_ids_new and self._is_read)
+
+    def _find_stale_cause(self, image_id: str, incarnations: Collection[bytes]) -> str | None:
         if self._incarnation not in incarnations:
             return "the image has no token from after that ledger's restart"
         if any(self._log.had_key_when_opened(_format_entry(partner, image_id)) for partner in Partner):

@@ -25,7 +25,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, Outbox, Priority
 from polaris_relay.protocol.publication_messages import (
     MAX_BATCHES_PER_REQUEST,
@@ -55,6 +55,7 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.protocol.timers import Timers, get_next_period_time
 from polaris_relay.publication.acceptor import Acceptor
+from polaris_relay.publication.archive_witness import ArchiveWitness
 from polaris_relay.publication.ballot_slots import BallotSlots
 from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.candidate import CandidateSender
@@ -94,6 +95,7 @@ class _OpenCommit:
     deadline_s: float
     instrument: str = ""
     readout_monotonic: float | None = None
+    sequences: set[SequenceNumber] = dataclasses.field(default_factory=set)
     offer: Offer | None = None
     proposer: Proposer | None = None
     incarnations: tuple[bytes, ...] | None = None
@@ -138,7 +140,10 @@ class Voter:
         self._context = VoterContext(config, replicas, self._membership, self._acceptor, outbox, rng)
         self.catch_ups = {site: CatchUp(self._context, site) for site in self._membership.other_sites}
         self.batch_record = BatchRecord(
-            config, replicas.node_name, generations.records, self.catch_ups, registers, batches
+            config, replicas, generations.records, self.catch_ups, registers, batches
+        )
+        self._witness = ArchiveWitness(
+            config, replicas, replicator.offers, is_store_empty=not batches.decided
         )
         self._decisions = DecisionCopier(replicas, batches, outbox)
         self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
@@ -299,6 +304,7 @@ class Voter:
 
     def handle_tick(self, now: float) -> None:
         self._advance_catch_ups(now)
+        self._witness.handle_tick(now)
         if self._chooser:
             self._chooser.handle_tick(now)
         if self._fallback:
@@ -322,7 +328,7 @@ class Voter:
         if not self._commits:
             self._changed_ids.clear()
             return
-        may_propose = self.may_vote(self._partner)
+        may_propose = self.may_vote(self._partner) and not self._witness.is_waiting
         peers, is_active = self._replicas.peers, self._replicas.is_active
         self.slots.start_step(
             is_active=is_active, is_busy=peers.is_busy, has_queued_votes=peers.has_queued_votes
@@ -355,6 +361,7 @@ class Voter:
     def _open_commit(self, manifest: BatchManifest) -> _OpenCommit:
         commit, named = self._get_commit(manifest.object_id), manifest.incarnations or ()
         commit.deadline_s = self._config.get_deadline_s(manifest.exposure.instrument)
+        commit.sequences.add(manifest.sequence)
         commit.instrument = manifest.exposure.instrument or ""
         earlier = named if commit.incarnations is None else commit.incarnations
         commit.incarnations = tuple(incarnation for incarnation in earlier if incarnation in named)
@@ -381,6 +388,7 @@ class Voter:
         age_s = None if commit.readout_monotonic is None else now - commit.readout_monotonic
         priority = select_priority(age_s, commit.deadline_s)
         due_time = get_recheck_time(len(self._commits), now)
+        may_propose = may_propose and not any(map(self._witness.has_batch, commit.sequences))
         if commit.proposer and may_propose:
             commit.proposer.readout_monotonic = commit.readout_monotonic or 0.0
             commit.proposer.instrument = commit.instrument

@@ -132,8 +132,14 @@ def _check_science(parent: ImageManifest) -> None:
 
 
 def _may_have_batch(rival: ObjectContents, winner: ImageManifest) -> bool:
-    """Whether an earlier release may have committed `rival` with another partner than that of `winner`."""
-    partners = {manifest.partner for manifest in rival.manifests if isinstance(manifest, ImageManifest)}
+    """Whether release 0.5.0 may have committed `rival` with another partner than that of `winner`.
+
+    A manifest with `incarnations` is from a later summit, whose vote log has permitted only one of the two.
+    """
+    images = [manifest for manifest in rival.manifests if isinstance(manifest, ImageManifest)]
+    if winner.incarnations or all(manifest.incarnations for manifest in images):
+        return False
+    partners = {manifest.partner for manifest in images}
     return winner.partner is None or not partners <= {None, winner.partner}
 
 

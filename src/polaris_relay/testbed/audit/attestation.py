@@ -59,7 +59,7 @@ class Attestor:
             return False
         if status.is_recovered and self._losses.get(ledger) is loss:
             self._end_loss(ledger)
-        return any("polaris attest" in reason for reason in status.commit_waits.values())
+        return any("`polaris attest --yes`" in reason for reason in status.commit_waits.values())
 
     def _end_loss(self, ledger: str) -> None:
         if loss := self._losses.pop(ledger, None):
