@@ -68,8 +68,6 @@ def test_image_that_does_not_fit_holds_up_no_other_second_copy(create_cluster):
 
 def test_inessential_copies_go_before_the_summit_evicts_for_a_burst(create_cluster):
     cluster = create_cluster({"main": "aa", "base": "aa"})
-    for index in range(2):  # The space for a burst follows both reports, which arrive one after the other.
-        cluster.relays[f"summit-relay-{index}"].disk.capacity_bytes = 200_000_000
     files = save_images(cluster, 8, file_sizes=FILE_SIZES)
     wait_for_second_copies(cluster, files, "archive")
     cluster.scheduler.advance_clock(2.0)

@@ -41,3 +41,7 @@ def test_space_limits_have_one_order(role, has_evictions):
             sizes = list(map(compute_free_bytes, chain))
             assert sizes == sorted(set(sizes)) and sizes[-1] < relay_count * capacity_bytes
         assert compute_free_bytes(essential.release) <= compute_free_bytes(inessential.release)
+
+
+def test_space_for_a_burst_fits_on_the_smallest_relay():
+    assert space.EVICTION_LIMIT.compute_burst_bytes(SiteRole.SOURCE, [10**10, 10**13]) / 2 == 10**10 / 4

@@ -27,3 +27,5 @@ ended them at an archive with 20% free.
 
 **Tests.** `tests/storage/test_space_limits.py` checks the order of the limits for each role, from 1 MB to 1 PB. `tests/simulation/test_second_copies.py` has the schedules.
 It replaces `test_second_copies_go_before_the_summit_evicts_for_a_burst`, which required the behavior of K765 and K770, with one test for each kind of copy.
+
+One of them then showed a summit that evicted everything: the space for a burst followed the sum of unequal capacities, which the smaller relay could never free. It now follows the smallest relay.

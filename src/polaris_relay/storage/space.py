@@ -25,8 +25,9 @@ class SpaceLimit(NamedTuple):
         return max(reserved_bytes, self.free_fraction * capacity_bytes)
 
     def compute_burst_bytes(self, role: SiteRole, relay_capacities: Collection[int]) -> int:
+        """Files are spread evenly, so the smallest relay determines the capacity of the site."""
         has_burst = self.includes_burst and role is SiteRole.SOURCE
-        return get_burst_bytes(sum(relay_capacities)) if has_burst else 0
+        return get_burst_bytes(len(relay_capacities) * min(relay_capacities)) if has_burst else 0
 
 
 class CopyLimits(NamedTuple):

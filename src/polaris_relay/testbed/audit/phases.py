@@ -157,6 +157,10 @@ class PhaseRunner:
         await self._submit_images(plans)
         return plans
 
+    async def _publish_new_images(self) -> None:
+        await self._save_new_images()
+        await self._wait_for_batches()
+
     def _cut_links(self, kind: FaultKind, sites: list[str]) -> contextlib.AbstractAsyncContextManager[None]:
         links = tuple(list_cut_links(self._config, sites, is_one_way=False))
         return self._injector.hold_fault(Fault(kind, self._clock.elapsed_s, 0, 0, links=links))
@@ -200,8 +204,7 @@ class PhaseRunner:
                 await asyncio.gather(*(destroy_host(site, index * gap_s) for index, site in enumerate(sites)))
                 self._record.lost_files = await asyncio.to_thread(self._inspector.list_lost_files)
             if not self._record.lost_files:
-                await self._save_new_images()
-                await self._wait_for_batches()
+                await self._publish_new_images()
         if self._record.lost_files:
             raise SavedFileLostError(f"gap_s={gap_s:.1f} lost_file_count={len(self._record.lost_files)}")
 
@@ -238,9 +241,9 @@ class PhaseRunner:
                 asyncio.TaskGroup() as tasks,
                 self._injector.hang_disk(node),
             ):
-                saving = tasks.create_task(self._save_new_images())
-                if not (await asyncio.wait([saving], timeout=_MAX_HANG_S))[0]:
-                    self._record.ingest_errors.append(f"no image was saved while the disk of {node} hung")
+                publication = tasks.create_task(self._publish_new_images())
+                if not (await asyncio.wait([publication], timeout=_MAX_HANG_S))[0]:
+                    self._record.ingest_errors.append(f"the hung disk of {node} held up new images")
             await self._wait_until_drained()
 
     async def _submit_subsets(self, *, has_outage: bool) -> None:
