@@ -5,6 +5,7 @@ from polaris_relay.model.supplements import ReprocessRequest
 from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.protocol.publication_messages import AcceptRequest, PrepareRequest
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
+from tests.generators import run_to_end
 from tests.publication.recording import RecordingCluster
 from tests.references.test_simulated_references import (
     FIRST_ID,
@@ -36,7 +37,7 @@ def test_proposer_discards_a_candidate_with_a_retired_reference():
     cluster.advance_past_failover()
     cluster.cut_links(*OFFLINE_LINKS)
     cluster.checker.replaced_references.clear()
-    reply = cluster.ledgers[BASE].machine.retire_reference(mistaken_id)
+    reply = run_to_end(cluster.ledgers[BASE].machine.retire_reference(mistaken_id), min_yield_count=1)
     assert (reply.accepted_image_ids, reply.pending_image_ids) == ([], [manifest.object_id])
     cluster.network.filters.remove(prepares)
     assert wait_for_reference_ids(cluster, manifest) == {FIRST_ID}
@@ -49,7 +50,7 @@ def test_retirement_names_an_image_whose_value_is_already_accepted():
     accepts = cluster.network.add_filter(AcceptRequest, destination=SUMMIT)
     manifest = seal_image(cluster)
     cluster.wait_until(lambda: accepts.withheld, "the accept phase")
-    reply = cluster.ledgers[BASE].machine.retire_reference(mistaken_id)
+    reply = run_to_end(cluster.ledgers[BASE].machine.retire_reference(mistaken_id), min_yield_count=1)
     assert reply.accepted_image_ids == [manifest.object_id]
     cluster.network.filters.remove(accepts)
     assert wait_for_reference_ids(cluster, manifest) == {mistaken_id}

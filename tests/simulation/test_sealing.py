@@ -17,6 +17,7 @@ from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.generators import run_to_end
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 RELAY = "summit-relay-0"
@@ -135,7 +136,7 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
         assert (actual.milestones, actual.missing_files) == ([], ["D1.fits"])
         assert (actual.summary.partial, actual.summary.saved) == (True, False)
         assert status.list_objects(core, ObjectKind.IMAGE, None, None, 10) == [actual.summary]
-        (problem,) = status.list_partial_images(core, VerifyRequest())
+        (problem,) = run_to_end(status.list_partial_images(core, VerifyRequest()), min_yield_count=1)
         assert (problem.problem, problem.file_names) == ("partial", ["D1.fits"])
         assert status.get_site_status(core, 0.0).partial_count == 1
 

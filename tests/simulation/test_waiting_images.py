@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import InstrumentConfig, Settings
-from polaris_relay.ledger import images, late_images
+from polaris_relay.ledger import acquisition, images, late_images
 from polaris_relay.ledger.references.resolution import UNKNOWN_REFERENCE_TIMEOUT_S
 from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.custody_messages import FileRequest, ProcessResults
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.testbed.simulation.cluster import BASE, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
@@ -29,6 +29,13 @@ class _ResultFilter(MessageFilter):
     def matches_message(self, destination: str, envelope: Envelope) -> bool:
         results = envelope.message.results if isinstance(envelope.message, ProcessResults) else ()
         return any(task.exposure.instrument == "north" for task, _ in results)
+
+
+class _RequestFilter(MessageFilter):
+    """Withholds the requests for files of the instrument `north`."""
+
+    def matches_message(self, destination: str, envelope: Envelope) -> bool:
+        return isinstance(envelope.message, FileRequest) and envelope.message.instrument == "north"
 
 
 class TwoInstrumentCluster(ScriptedCluster):
@@ -159,3 +166,20 @@ def test_tick_reads_a_bounded_number_of_manifests_for_any_backlog(monkeypatch):
     cluster.scheduler.advance_clock(2 * late_images.RETRY_INTERVAL_S)
     assert len(cluster.base_images.suspended) == IMAGE_COUNT - MAX_WAITING_IMAGES
     assert max(map(read_times.count, read_times)) <= 3 * 4
+
+
+def test_files_of_a_late_image_do_not_wait_behind_the_backlog_of_another_instrument(monkeypatch):
+    """K506. The files of `north` never arrive, as on a link that they saturate."""
+    monkeypatch.setattr(acquisition, "WINDOW_OBJECTS", 8)
+    cluster = TwoInstrumentCluster("unknown")
+    cluster.network.filters[:] = [_RequestFilter()]
+    cut_links(cluster, ["summit-base"])
+    cluster.submit_backlog(600.0)
+    image_id = cluster.submit_image("south", 600.0)
+    cluster.scheduler.advance_clock(2 * DEADLINE_S)
+    for relay in cluster.relays.values():  # They forget their pushes.
+        relay.crash_process()
+        relay.start_process()
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: image_id in cluster.checker.published, "the batch", 3 * PROMPT_S)
+    assert len(cluster.checker.published) == 1

@@ -279,7 +279,7 @@ class Acquirer:
         refills = self._select_refills()
         inputs = (
             (inventories, self._inventories.reachable_sites, self._topology, refills, holdings.receipts),
-            (images.without_local_batch, images.without_known_batch, images.required),
+            (images.without_local_batch, images.without_known_batch, images.required, images.preferred),
             (
                 fresh,
                 self._follows_batches,
@@ -348,6 +348,7 @@ class Acquirer:
             next_late = itertools.islice(
                 queued - self._images.fresh - self._images.suspended, PIPELINED_OBJECTS
             )
+            queued -= self._images.preferred
             needed -= queued - SequenceSet.from_numbers(next_late) - self._images.required
         replaced = self._context.sets.replaced
         # A refetch would undo the eviction of the replacement, but a late batch may wait for a failed search.
@@ -437,6 +438,8 @@ class Acquirer:
                 references = (sequences & self._manifests.references) - self._incomplete
                 sequences -= references
                 yield urgency, references
+                if preferred := (sequences & self._images.preferred) - self._incomplete:
+                    yield urgency, preferred
             unreported, *reported = inventories.group_by_copy_count(sequences)
             yield urgency, unreported - self._incomplete
             yield urgency, (unreported & self._incomplete) - self._exhausted

@@ -9,7 +9,7 @@ import itertools
 import math
 import random
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from functools import partial
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
@@ -375,22 +375,23 @@ class LedgerCore:
             self._awaited_batches &= self.images.without_local_batch - self.images.without_known_batch
         return not self._awaited_batches
 
-    def retire_reference(self, reference_id: str) -> RetirementReply:
-        """Retire the reference, and name the images without a batch that may still be published with it."""
+    def retire_reference(self, reference_id: str) -> Generator[None, None, RetirementReply]:
+        """Retire the reference now. The generator names the images that may still be published with it."""
         self.references.retire_reference(reference_id, self.sequences)
         exposure = self.references.list_manifests(reference_id)[0].exposure
-        pending_ids = {
-            manifest.object_id
-            for manifest in map(self.manifests.get_manifest, self.images.without_local_batch)
-            if isinstance(manifest, BatchManifest)
-            and manifest.exposure.is_science
-            and (
-                manifest.reference_id == reference_id
-                or (manifest.exposure.field, manifest.exposure.band) == (exposure.field, exposure.band)
-            )
-        }
         accepted_ids = self.publisher.find_accepted_images(reference_id)
-        return RetirementReply(reference_id, True, sorted(accepted_ids), sorted(pending_ids))
+
+        def create_reply(backlog: SequenceSet) -> Generator[None, None, RetirementReply]:
+            pending_ids = set()
+            for manifest in map(self.manifests.get_manifest, backlog):
+                if isinstance(manifest, BatchManifest) and manifest.exposure.is_science:
+                    labels = manifest.exposure.field, manifest.exposure.band
+                    if manifest.reference_id == reference_id or labels == (exposure.field, exposure.band):
+                        pending_ids.add(manifest.object_id)
+                yield
+            return RetirementReply(reference_id, True, sorted(accepted_ids), sorted(pending_ids))
+
+        return create_reply(self.images.without_local_batch)
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
         if not isinstance(envelope.message, BatchAdvertisement):

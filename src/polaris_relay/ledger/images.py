@@ -133,6 +133,11 @@ class ImageTracker:
         return self._late_queue.suspended
 
     @property
+    def preferred(self) -> SequenceSet:
+        """See LateImageQueue."""
+        return self._late_queue.preferred
+
+    @property
     def window_load(self) -> float:
         """The share of the credits that is in use, in the fuller window."""
         return max(self._fresh_window.load, self._late_window.load)
@@ -258,8 +263,9 @@ class ImageTracker:
         return opened
 
     def open_late_images(self, available: list[SequenceSet], now: float) -> Iterator[OpenImage]:
-        """Open and yield the late images of `available` that get a credit. The first set is preferred."""
+        """Open and yield the late images of `available` that get a credit. `available[0]` is held here."""
         closed = self.overdue - self._opened if self._is_processing_site else EMPTY_SEQUENCES
+        self._late_queue.update_preferred(self.overdue - available[0])
         for manifest in self._late_queue.take_images(closed, available, self._late_window.has_room, now):
             image = self._open_image(manifest, ImageState.LATE, now)
             image.suspension_time = self._late_queue.find_suspension_time(manifest.sequence)

@@ -20,6 +20,7 @@ from polaris_relay.protocol.scheduling import SchedulingKey
 
 READ_AHEAD_COUNT = 64
 _MAX_RECENT_IMAGES, _MAX_RECENT_IMAGES_PER_INSTRUMENT = 4096, 64
+_MAX_PREFERRED_IMAGES, _MAX_PREFERRED_IMAGES_PER_INSTRUMENT = 64, 4
 RETRY_INTERVAL_S = 30.0
 """Between the passes over the suspended images, unless a waiting image has begun to make progress."""
 _FAILING_RETRY_COUNT, _FAILURE_WINDOW_S = 4, 1.0
@@ -33,6 +34,9 @@ class LateImageQueue:
         self, config: ClusterConfig, load_manifest: Callable[[SequenceNumber], BatchManifest | None]
     ) -> None:
         self.suspended = EMPTY_SEQUENCES
+        self.preferred = EMPTY_SEQUENCES
+        """A few late images of each instrument, whose files do not wait behind another's backlog."""
+        self._preferred_instruments: dict[SequenceNumber, str] = {}
         self._load_manifest = load_manifest
         self._queue: FairQueue[SequenceNumber] = FairQueue(config)
         self._orders: dict[SequenceNumber, SchedulingKey] = {}
@@ -65,6 +69,20 @@ class LateImageQueue:
         if order := self._recent.pop(sequence, None):
             self._recent_set = self._recent_set.without_number(sequence)
             self._recent_counts -= Counter([order.instrument])
+
+    def update_preferred(self, absent: SequenceSet) -> None:
+        """`absent` has the late images whose files are not here."""
+        instruments = {key: value for key, value in self._preferred_instruments.items() if key in absent}
+        counts = Counter(instruments.values())
+        is_shared = len({*self._recent_counts, *(order.instrument for order in self._orders.values())}) > 1
+        for sequence in self._recent_set & absent if is_shared else ():
+            if len(instruments) >= _MAX_PREFERRED_IMAGES:
+                break
+            instrument = self._recent[sequence].instrument
+            if sequence not in instruments and counts[instrument] < _MAX_PREFERRED_IMAGES_PER_INSTRUMENT:
+                instruments[sequence] = instrument
+                counts[instrument] += 1
+        self._preferred_instruments, self.preferred = instruments, SequenceSet.from_numbers(instruments)
 
     def suspend_image(self, sequence: SequenceNumber, now: float) -> None:
         if not self.suspended:

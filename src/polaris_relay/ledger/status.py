@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Generator
 from typing import NoReturn
 
 from polaris_relay.config.cluster import SiteRole
@@ -276,21 +277,27 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
     return SequenceSet.from_numbers(row.sequence for row in rows) | core.offers.find_unknown_manifests()
 
 
-def list_partial_images(core: LedgerCore, request: VerifyRequest) -> list[VerifyProblem]:
-    """Name the missing files of the images that `request` selects, except those whose upload is running."""
-    if request.image_id is not None:
-        keys = [ObjectKey(ObjectKind.IMAGE, request.image_id)]
-    else:
+def list_partial_images(
+    core: LedgerCore, request: VerifyRequest
+) -> Generator[None, None, list[VerifyProblem]]:
+    """Name the missing files of the images that `request` selects, except those whose upload is running.
+
+    It yields after each image, because their number has no limit.
+    """
+    keys = [] if request.image_id is None else [ObjectKey(ObjectKind.IMAGE, request.image_id)]
+    if request.image_id is None:
         manifests = filter(None, map(core.manifests.get_manifest, core.contents.incomplete))
-        images = itertools.chain[Manifest | Submission](
-            manifests, _list_stalled_submissions(core, ObjectKind.IMAGE)
-        )
-        keys = [image.object_key for image in images if image.exposure.readout_time >= (request.since or 0)]
+        submissions = _list_stalled_submissions(core, ObjectKind.IMAGE)
+        for image in itertools.chain[Manifest | Submission](manifests, submissions):
+            if image.exposure.readout_time >= (request.since or 0):
+                keys.append(image.object_key)
+            yield
     problems = []
     for key in keys:
         submission = core.ingest.find_submission(key) if core.ingest else None
         if missing_names := list_absent_names(core.contents.get_contents(key), submission)[0]:
             problems.append(VerifyProblem(str(key), "partial", missing_names))
+        yield
     return problems
 
 

@@ -1,5 +1,7 @@
 """HTTP routes of a ledger that retire a reference, and reprocess or withdraw an image (docs/http-api.md)."""
 
+from collections.abc import Generator
+
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
@@ -12,12 +14,16 @@ from polaris_relay.model.retirement import RetirementReply
 from polaris_relay.model.supplements import ReprocessReply, ReprocessRequest, WithdrawalRequest
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.node.request_pacing import RequestPacer
 from polaris_relay.runtime.http import create_json_response
+
+_THREAD_SHARE = 0.5
 
 
 class ReferenceApi:
     def __init__(self, driver: LedgerDriver) -> None:
         self._driver = driver
+        self._pacer = RequestPacer(driver, "retirements", _THREAD_SHARE)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -29,12 +35,13 @@ class ReferenceApi:
     async def _retire_reference(self, request: web.Request) -> web.Response:
         key = ObjectKey(ObjectKind.REFERENCE, request.match_info["id"])
 
-        def retire_reference(core: LedgerCore, now: float) -> RetirementReply:
+        def retire_reference(core: LedgerCore, now: float) -> Generator[None, None, RetirementReply]:
             if not core.manifests.list_sequences(key):
                 raise_unknown_object(core, key, requires_complete=True)
             return core.retire_reference(key.object_id)
 
-        return create_json_response(await self._driver.call_core(retire_reference, is_write=True))
+        work = await self._driver.call_core(retire_reference, is_write=True)
+        return create_json_response(await self._pacer.run_in_slices(lambda core: work))
 
     async def _reprocess_image(self, request: web.Request) -> web.Response:
         body, image_id = await read_json_body(request, ReprocessRequest), request.match_info["id"]

@@ -11,14 +11,17 @@ from polaris_relay.ledger.verification import Verification
 from polaris_relay.model.api import VerifyProblem, VerifyProgress, VerifyReport, VerifyRequest
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.node.request_pacing import RequestPacer
 from polaris_relay.runtime.http import create_json_response
 
 _DISCONNECTION_CHECK_INTERVAL_S = 0.5
+_THREAD_SHARE = 0.5
 
 
 class VerificationApi:
     def __init__(self, driver: LedgerDriver) -> None:
         self._driver = driver
+        self._pacer = RequestPacer(driver, "verifications", _THREAD_SHARE)
         self._total_counts: dict[Verification, int] = {}
         """Of the running verifications."""
 
@@ -37,7 +40,6 @@ class VerificationApi:
             def send_report(verification: Verification, now: float) -> None:
                 # Every replica gets the operator's request, so the repair survives a takeover.
                 core.acquirer.request_repairs(sequences)
-                verification.report.problems += ledger_status.list_partial_images(core, verify_request)
                 if not core.inventories.reachable_sites:
                     # Without a peer's inventory, this site cannot tell which manifests it lacks.
                     verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
@@ -51,11 +53,17 @@ class VerificationApi:
         verification, total_count = await self._driver.call_core(start_verification)
         self._total_counts[verification] = total_count
         try:
-            while request.transport is not None:
+            report = None
+            while report is None and request.transport is not None:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_DISCONNECTION_CHECK_INTERVAL_S):
-                        return create_json_response(await reports.get())
-            raise ConnectionResetError("the client has disconnected")
+                        report = await reports.get()
+            if report is None:
+                raise ConnectionResetError("the client has disconnected")
+            report.problems += await self._pacer.run_in_slices(
+                lambda core: ledger_status.list_partial_images(core, verify_request)
+            )
+            return create_json_response(report)
         finally:
             self._driver.post_event(lambda core, now: verification.cancel())
             del self._total_counts[verification]
