@@ -51,6 +51,8 @@ class RevocationQuery(Message, frozen=True):
     """Between gateways, the query is also the heartbeat."""
     generations: dict[str, int] = msgspec.field(default_factory=dict)
     """Of the nodes that the sender knows to be replaced. Empty if the sender is a gateway."""
+    grown_sites: frozenset[str] = frozenset()
+    """The sites that the sender has seen to vote with three ledgers."""
 
     @property
     def is_heartbeat(self) -> bool:

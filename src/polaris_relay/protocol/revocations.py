@@ -91,7 +91,9 @@ class RevocationSet:
             self.query_peers()
 
     def query_peers(self) -> None:
-        query = RevocationQuery(self._compute_digest(), generations=self._get_generations())
+        query = RevocationQuery(
+            self._compute_digest(), None, self._get_generations(), self._generations.grown_sites
+        )
         for peer in self._peers:
             self._send(peer, query, Priority.CONTROL)
 
@@ -110,7 +112,9 @@ class RevocationSet:
 
     def _merge_message(self, envelope: Envelope) -> None:
         match envelope.message:
-            case RevocationQuery(digest, status, generations):
+            case RevocationQuery(digest, status, generations, grown_sites):
+                for site in grown_sites if envelope.source in self._ledgers else ():
+                    self._generations.record_growth(site)
                 self._merge_generations(generations, envelope.source)
                 self._write_file()
                 differs = digest != self._compute_digest()

@@ -62,6 +62,8 @@ class Membership:
 
     def accept_origin(self, origin: Origin) -> bool:
         """Record the generations in `origin`, and return whether its message may be handled."""
+        if origin.site_size > 1 and origin.ledger in self.voters:
+            self._generations.record_growth(self._config.nodes[origin.ledger].site)
         if not origin.generations:
             return origin.ledger in self.voters and self.is_current(origin)
         generations = {name: value for name, value in origin.generations.items() if name in self.voters}
@@ -73,7 +75,9 @@ class Membership:
         )
 
     def is_current(self, origin: Origin) -> bool:
-        return origin.generation >= self._generations.get_generation(origin.ledger)
+        has_grown = self._config.nodes[origin.ledger].site in self._generations.grown_sites
+        is_outdated = has_grown and origin.site_size == 1
+        return not is_outdated and origin.generation >= self._generations.get_generation(origin.ledger)
 
     def has_majority(self, origins: Collection[Origin], site: str) -> bool:
         nodes = self._config.nodes

@@ -3,6 +3,8 @@
 A replacement takes over a node's name with a higher *generation*, which its certificate states. Whoever has
 seen a generation of a name refuses every earlier one from then on.
 
+A site never shrinks. Whoever has seen it vote with three ledgers refuses one that counts only itself.
+
 What a host has learned is stored as empty files in the `membership` subdirectory of its credentials
 directory. That is outside every data directory, so a rolled-back or emptied disk does not undo it. Files are
 only ever added, so the processes of a host share the directory without locks.
@@ -21,6 +23,7 @@ from polaris_relay.security.credentials import get_credential_path
 MEMBERSHIP_DIRECTORY_NAME = "membership"
 MIN_UNIQUE_GENERATION = 1_000_000
 """Nodes share a generation of at least this only if one command has replaced them. Release 0.5.0 counted."""
+_GROWN_FACT = "has-three-ledgers"
 
 logger = logging.getLogger(__name__)
 
@@ -90,6 +93,16 @@ class GenerationTable:
             name: max([node.generation, *map(int, filter(str.isdecimal, self.records.list_facts(name)))])
             for name, node in config.nodes.items()
         }
+        self.grown_sites = frozenset(
+            site for site in config.sites if _GROWN_FACT in self.records.list_facts(f"site-{site}")
+        )
+
+    def record_growth(self, site: str) -> None:
+        if site not in self.grown_sites and site in self._config.sites:
+            with self._lock:
+                self.grown_sites |= {site}
+                self.revision += 1
+            self.records.store_fact(f"site-{site}", _GROWN_FACT)
 
     def get_generation(self, node_name: str) -> int:
         return self._generations.get(node_name, 0)
@@ -136,6 +149,12 @@ class GenerationTable:
 
     def validate_own_generation(self, node_name: str) -> None:
         """Raise ConfigError if this host is configured as a holder of `node_name` that has been replaced."""
+        node = self._config.nodes[node_name]
+        if node.site in self.grown_sites and self._config.list_ledgers(node.site) == [node_name]:
+            raise ConfigError(
+                f"site {node.site} has grown to three ledgers, and this host's configuration has only "
+                f"{node_name}; install the current bundle"
+            )
         configured, newest = self._config.nodes[node_name].generation, self._generations[node_name]
         if configured < newest:
             raise ConfigError(

@@ -32,6 +32,7 @@ _MAX_OPENING_CHECK_BYTES = 32 * 1024**2
 """A larger database would delay its node's start, so its first check runs in the background too."""
 _MIN_CHECK_INTERVAL_S = 60.0
 _MAX_CHECK_TIME_SHARE = 0.01
+_INSTRUCTIONS_PER_POLL = 1_000_000
 _CORRUPTION_CODES = (
     0,
     sqlite3.SQLITE_ERROR,
@@ -75,18 +76,28 @@ class _IntegrityMonitor:
         self._path = path
         self._check_time = time.monotonic() + _MIN_CHECK_INTERVAL_S * _is_checked_at_opening(path)
         self._damage: str | None = None
+        self._thread: threading.Thread | None = None
+        self._is_closed = False
+
+    def close(self) -> None:
+        """End a running check, whose connection would keep the WAL from its last checkpoint."""
+        self._is_closed = True
+        if self._thread is not None:
+            self._thread.join()
 
     def find_damage(self) -> str | None:
         """Return what a finished check has found, and start the next one if it is due."""
         if time.monotonic() >= self._check_time:
             self._check_time = math.inf
-            threading.Thread(target=self._run_check, name="integrity-check", daemon=True).start()
+            self._thread = threading.Thread(target=self._run_check, name="integrity-check", daemon=True)
+            self._thread.start()
         return self._damage
 
     def _run_check(self) -> None:
         start_time, uri = time.monotonic(), f"{self._path.absolute().as_uri()}?mode=ro"
         try:
             with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
+                connection.set_progress_handler(lambda: self._is_closed, _INSTRUCTIONS_PER_POLL)
                 _check_integrity(connection)
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if _get_primary_code(error) in _CORRUPTION_CODES:
@@ -262,6 +273,7 @@ class Database:
     def close(self) -> None:
         """Close the connection. Uncommitted writes are dropped."""
         self._needs_reopening = False
+        self._integrity.close()
         self._connection.close()
 
     def _reopen_connection(self) -> None:

@@ -55,6 +55,9 @@ class _ReadOnlyDatabase(Database):
             raise self.discard("it was written during the query")
         return rows
 
+    def close(self) -> None:
+        self._connection.close()
+
     def _read_file_version(self) -> int | None:
         """Return the modification time of the main file, or None if the WAL has content."""
         try:
