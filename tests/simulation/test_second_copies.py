@@ -172,3 +172,18 @@ def test_ledger_restart_does_not_start_the_wait_for_a_dead_relay_again(create_cl
     disk = cluster.relays["main-relay-0"].disk
     assert not all(map(disk.holds_file, files))
     cluster.wait_until(lambda: all(map(disk.holds_file, files)), "the repair", 50.0)
+
+
+def test_image_from_just_before_a_restart_is_not_taken_for_one_of_an_old_release(create_cluster, monkeypatch):
+    """The newest sequence numbers are exempt, but a summit uses several epochs at once."""
+    monkeypatch.setattr(second_copies, "RECENT_OBJECT_COUNT", 0)
+    cluster = create_cluster({"base": "aa"})
+    cut_links(cluster, OCEAN_LINKS)
+    cluster.scheduler.advance_clock(1.0)
+    with monkeypatch.context() as before_next_plan:
+        before_next_plan.setattr(SecondCopyPlanner, "handle_tick", lambda *arguments: None)
+        files = save_images(cluster, file_sizes=SMALL_FILES)
+        cluster.scheduler.advance_clock(3.0)
+    set_capacity(cluster, ["summit"], free_fraction=0.48)
+    cluster.restart_ledger("summit-ledger")
+    wait_for_second_copies(cluster, files, "summit")

@@ -66,6 +66,8 @@ class DurableSets:
     """Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
     second_copy_admitted = _DurableSet("second-copy-admitted")
     """The other objects were stored by a release without second copies. See UPGRADE_FREE_FRACTION."""
+    second_copy_examined = _DurableSet("second-copy-examined")
+    """The objects that existed at the first plan of second copies. Every later one counts as admitted."""
     second_copy_elsewhere = _DurableSet("second-copy-elsewhere")
     """The objects of which a preceding site has last listed a second copy, or any site one in its bucket."""
     remote_receipts = _DurableSet("remote-receipts")

@@ -88,7 +88,7 @@ class SecondCopyPlanner:
         sites = context.config.sites
         ranking = sorted(sites, key=lambda site: (_ROLE_ORDER.index(sites[site].role), site))
         self._preceding_sites = ranking[: ranking.index(context.site)]
-        self._before_upgrade = manifests.sequences - sets.second_copy_admitted
+        self._before_upgrade = (sets.second_copy_examined or manifests.sequences) - sets.second_copy_admitted
         for known in (manifests.images, manifests.sequences - manifests.images):
             self._before_upgrade -= SequenceSet.from_numbers(
                 itertools.islice(reversed(known), RECENT_OBJECT_COUNT)
@@ -153,6 +153,7 @@ class SecondCopyPlanner:
         interval_s = _PASSIVE_PLAN_INTERVAL_S if is_deferred else PLAN_INTERVAL_S
         self._next_plan_time, self._stalled = get_next_period_time(now, interval_s), stalled
         self._sets.second_copy_admitted = self._manifests.sequences - self._before_upgrade
+        self._sets.second_copy_examined = self._sets.second_copy_examined or self._manifests.sequences
         self._update_candidates(now)
         if is_gap := self._detect_gap(now):
             self._releasable = self._superseded
