@@ -11,7 +11,7 @@ from polaris_relay.deployment.topology import OCEAN_LINKS, STANDARD_SITES
 from polaris_relay.ledger import acquisition, second_copies
 from polaris_relay.ledger.status import get_site_status, has_reached
 from polaris_relay.model.api import Milestone
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.protocol.custody_messages import FileRequest, ProcessResults, Urgency
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
@@ -207,6 +207,7 @@ def test_upgrade_copies_old_images_only_while_half_of_each_disk_stays_free(creat
     cluster = create_cluster({"summit": "aa", "main": "aa", "base": "aa"})
     with monkeypatch.context() as old_release:
         old_release.setattr(second_copies.SecondCopyPlanner, "handle_tick", lambda *arguments: None)
+        cluster.ledgers["archive-ledger"].machine.context.sets.second_copy_examined = EMPTY_SEQUENCES
         old_files = save_images(cluster, 12)
         cluster.wait_for_convergence()
     relays = [relay for relay in cluster.relays.values() if relay.site == "archive"]
