@@ -152,8 +152,8 @@ class GenerationTable:
         node = self._config.nodes[node_name]
         if node.site in self.grown_sites and self._config.list_ledgers(node.site) == [node_name]:
             raise ConfigError(
-                f"site {node.site} has grown to three ledgers, and this host's configuration has only "
-                f"{node_name}; install the current bundle"
+                f"nodes: {node_name} has been one of three ledgers, and this configuration has only one at "
+                f"site {node.site!r}; install the current bundle"
             )
         configured, newest = self._config.nodes[node_name].generation, self._generations[node_name]
         if configured < newest:
