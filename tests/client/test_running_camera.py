@@ -81,7 +81,9 @@ async def test_client_and_heartbeat_follow_a_new_configuration(
     old_nodes[old_name] = replace(old_nodes.pop("summit-ledger"), http_port=refusing_port)
     write_config(replace(config, nodes=old_nodes), config_path)
     async with AsyncIngestClient(load_config(config_path), tmp_path / "journal") as client:
-        heartbeat = asyncio.create_task(send_heartbeats(client.config, tmp_path, WatcherProblems))
+        heartbeat = asyncio.create_task(
+            send_heartbeats(client.config, tmp_path, client.journal.path, WatcherProblems)
+        )
         config_path.write_text("[partly written")
         await client.open_connections()
         write_config(config, config_path)

@@ -17,7 +17,7 @@ from polaris_relay.ledger.status import get_object_status
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import InvalidInputError, RetryableError, UploadRequiredError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.submissions import Wait, WaitState
 from polaris_relay.model.supplements import Comparison
@@ -25,7 +25,7 @@ from polaris_relay.pipeline.jobs import Job
 from polaris_relay.pipeline.worker import run_job
 from polaris_relay.protocol.custody_messages import ComparisonReply, ComparisonRequest
 from polaris_relay.protocol.network import Outgoing, Priority
-from polaris_relay.runtime.local_files import compute_file_key
+from polaris_relay.runtime.local_files import LocalFile, compute_file_key
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -53,8 +53,9 @@ class SimulatedClient:
         key, observatory = declaration.object_key, self._observatory
         if observatory.refusal:
             raise observatory.refusal
+        local_files = {name: LocalFile(path) for name, path in paths_by_name.items()}
         files = {
-            name: replace(compute_file_key(key, path), name=name) for name, path in paths_by_name.items()
+            name: FileKey(key, name, item.size, item.compute_digest()) for name, item in local_files.items()
         }
         if any(
             item.digest not in (None, files[item.name].digest)

@@ -345,12 +345,29 @@ async def test_sidecar_joins_the_instrument_of_its_stem(
     [
         NORTH_AND_SOUTH,
         PRIVATE_SOUTH,
-        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="K740: the instruments have no tables")),
+        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="K740: no second instrument yet")),
     ],
 )
 async def test_sidecar_of_an_unknown_instrument_is_an_attachment(observatory, instruments):
     image_ids = await write_in_order(observatory, instruments, ["north/101.fits", "south/101.json"])
     assert image_ids[1].startswith("attachments-")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_sidecar_needs_the_stem_once_the_journal_has_two_instruments(observatory, is_restarted):
+    """K740, without instrument tables."""
+    await observatory.start_watcher(exposure_cards=("SEQNUM",))
+    content = encode_fits(draw_pixels(9), {"SEQNUM": 100, "INSTRUME": "south"})
+    await wait_for_notices(observatory, write_file(observatory.directory / "south/100.fits", content))
+    paths = []
+    for name in ("north/101.fits", "south/101.json", "south/101.fits"):
+        content = encode_fits(draw_pixels(len(paths)), {"SEQNUM": 101, "INSTRUME": name[:5]})
+        paths.append(write_file(observatory.directory / name, content if name.endswith(".fits") else b"{}"))
+        await observatory.advance_clock(4)
+        if is_restarted and len(paths) == 1:
+            await observatory.start_watcher(exposure_cards=("SEQNUM",))
+    await wait_for_notices(observatory, *paths)
+    assert {image_id for image_id, path, _ in observatory.notices if path == paths[1]} == {"south-101"}
 
 
 @pytest.mark.parametrize("later_program", ["survey", None])

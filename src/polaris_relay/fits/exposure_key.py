@@ -42,7 +42,7 @@ def find_exposure_key(
     """Return None if the file lacks what `rule` names."""
     if rule.path_pattern:
         key = match_path(rule.path_pattern, relative_path)
-        return ExposureKey(instrument, shorten_label(key) or key, format_image_id(key)) if key else None
+        return ExposureKey(instrument, format_path_key(key), format_image_id(key)) if key else None
     if rule.cards:
         values = [header.get_text(normalize_keyword(card)) for card in rule.cards]
         key = "_".join(filter(None, values)) if all(values) else None
@@ -63,6 +63,11 @@ def match_path(pattern: re.Pattern[str], relative_path: PurePath) -> str | None:
     """Return the match in the first component that has one. The file's name counts without its suffix."""
     names = [*relative_path.parts[:-1], get_stem(relative_path.name)]
     return next((match[0] for name in names if (match := pattern.search(name)) and match[0]), None)
+
+
+def format_path_key(match: str) -> str:
+    """Escape the bytes that are not UTF-8, which neither a manifest nor the journal can hold."""
+    return shorten_label(os.fsencode(match).decode(errors="backslashreplace")) or ""
 
 
 def get_stem(file_name: str) -> str:

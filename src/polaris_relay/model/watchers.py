@@ -28,3 +28,5 @@ class WatcherIdentity(msgspec.Struct, frozen=True):
 
 class WatcherHeartbeat(WatcherIdentity, frozen=True):
     problems: WatcherProblems = WatcherProblems()
+    journal_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """A digest of the journal's path, which only one running watcher of a host can have."""

@@ -36,7 +36,8 @@ class _WatcherRecord(msgspec.Struct):
     identity: WatcherIdentity
     is_up: bool = True
     is_superseded: bool = False
-    """Its host has started to watch another directory since the last heartbeat, as for a new night."""
+    """Its journal has been used for another directory since the last heartbeat, as for a new night."""
+    journal_id: str = ""
 
 
 class WatcherApi:
@@ -79,12 +80,16 @@ class WatcherApi:
 
     async def _record_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat = await read_json_body(request, WatcherHeartbeat)
-        record = _WatcherRecord(identity := WatcherIdentity(heartbeat.host, heartbeat.directory))
+        identity = WatcherIdentity(heartbeat.host, heartbeat.directory)
+        record = _WatcherRecord(identity, journal_id=heartbeat.journal_id)
         if (name := str(identity)) not in self._records:
             if len(self._records) >= _MAX_WATCHER_COUNT:
                 raise InvalidInputError(f"a ledger records at most {_MAX_WATCHER_COUNT} watchers")
             for other in self._records.values():
-                other.is_superseded |= other.identity.host == identity.host
+                other.is_superseded |= (other.identity.host, other.journal_id) == (
+                    identity.host,
+                    record.journal_id,
+                )
         has_changed, now = self._records.get(name) != record, time.monotonic()
         self._records[name], self._heartbeat_times[name] = record, now
         self._problems.pop(name, None)

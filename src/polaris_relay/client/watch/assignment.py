@@ -12,15 +12,17 @@ import msgspec
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from polaris_relay.client.watch.first_programs import FirstPrograms
 from polaris_relay.client.watch.inspection import Inspection, WatchOptions, encode_file_name
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.client.watch.unkeyed_journal import UnkeyedHistory
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.fits.exposure_key import compute_checksum, match_path
+from polaris_relay.fits.exposure_key import compute_checksum, format_path_key, match_path
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.manifest import Exposure, HeaderNames
+from polaris_relay.model.programs import UNASSIGNED_PROGRAM
 
 _WORD_PATTERN = re.compile(r"[A-Za-z0-9]+")
 _NUMBER_PATTERN = re.compile(r"[0-9]+")
@@ -36,14 +38,32 @@ class Assignment(msgspec.Struct, frozen=True):
     stored_declaration: Declaration | None = None
     """That of a release without keys. It is sent instead of one with `exposure` and `declared`."""
     fallback: "Assignment | None" = None
-    """It applies if `image_id` belongs to an image with another `identity`."""
+    """It applies if `image_id` belongs to an image of another instrument, key or frame type."""
     is_saved: bool = False
     """Whether a release without keys has saved these bytes under `image_id`."""
 
     @property
     def identity(self) -> tuple[object, ...]:
-        """Of the files with one `image_id`, only those with equal values are one image."""
-        return self.exposure.instrument, self.exposure.key, self.exposure.is_science, self.stored_declaration
+        """Of the files with one `image_id`, only those with equal values share a declaration."""
+        exposure = self.exposure
+        return (
+            exposure.instrument,
+            exposure.key,
+            exposure.is_science,
+            exposure.program,
+            self.stored_declaration,
+        )
+
+    def resolve_conflict(self, existing: Exposure | None) -> "Assignment":
+        """Return the assignment that applies because `image_id` belongs to an image with `existing`.
+
+        Two keys of one instrument are two exposures, although one ID can stand for both.
+        """
+        assert self.fallback is not None
+        own = self.exposure
+        if existing and existing.instrument == own.instrument and existing.key not in (None, own.key):
+            return replace(self.fallback, declared=self.declared)
+        return self.fallback
 
 
 def _assign_file(
@@ -63,6 +83,13 @@ def _assign_file(
     )
     fallback = create_assignment(fallback_id, reason or WithheldReason.KEY_REUSED)
     return replace(create_assignment(image_id, reason), fallback=fallback)
+
+
+def _isolate_file(assignment: Assignment) -> Assignment:
+    """Move a file into a private image, because its pixels and its header may be of two programs."""
+    image_id = f"{assignment.image_id}+{compute_checksum(f'{UNASSIGNED_PROGRAM}/{assignment.identity[:3]}')}"
+    exposure = replace(assignment.exposure, program=UNASSIGNED_PROGRAM)
+    return replace(assignment, image_id=image_id, exposure=exposure, fallback=None)
 
 
 def assign_attachment(file: WatchedFile, inspection: Inspection) -> Assignment:
@@ -107,26 +134,19 @@ class FileAssigner:
         history: UnkeyedHistory | None,
     ) -> None:
         self._options, self._journal, self._history = options, journal, history
-        self._requires_stem = options.instrument is None and (
-            len(config.instruments) > 1 or any(table.program for table in config.instruments.values())
-        )
-        """Whether a key cannot identify the image of a sidecar, because instruments may have equal keys."""
+        self._config = config
+        self.first_programs = FirstPrograms(options, config, journal)
+        self._instruments = journal.list_instruments() if options.instrument is None else set()
         self._detector_cards: LRUCache[tuple[str, str], HeaderNames] = LRUCache(_MAX_REMEMBERED_NAMES)
         """By image ID and file name."""
 
-    def restore_programs(self, files: dict[WatchedFile, Inspection]) -> dict[WatchedFile, Inspection]:
-        """A moved or renamed file can get another image, so it keeps the `--program` that it first had."""
-        digests = {
-            file: list(filter(None, (item.declared.digest, item.origin.data_digest))) if file.size else []
-            for file, item in files.items()
-        }
-        all_digests = {digest for items in digests.values() for digest in items}
-        programs = self._journal.record_programs(all_digests, self._options.program)
-        return files | {
-            file: replace(item, exposure=replace(item.exposure, program=program))
-            for file, item in files.items()
-            if (program := next(filter(None, map(programs.get, digests[file])), None))
-        }
+    @property
+    def _requires_stem(self) -> bool:
+        """Whether a key cannot identify the image of a sidecar, because instruments may have equal keys."""
+        tables = self._config.instruments.values()
+        return self._options.instrument is None and (
+            len(tables) > 1 or len(self._instruments - {None}) > 1 or any(table.program for table in tables)
+        )
 
     def assign_science_files(self, files: dict[WatchedFile, Inspection]) -> dict[WatchedFile, Assignment]:
         """The journal has each key and data digest before this returns."""
@@ -142,6 +162,13 @@ class FileAssigner:
                 if item.key
             ]
         )
+        repetitions = [
+            (file, item, first_id)
+            for file, item in ordered
+            if item.key and (first_id := first_images[item.origin.data_digest]) != item.key.image_id
+        ]
+        foreign_files = self.first_programs.find_foreign_files(repetitions)
+        self._instruments.update(exposure.instrument for exposure in exposures.values())
         if self._requires_stem:
             self._journal.record_stems(
                 (file, item.key.image_id, exposures[file]) for file, item in ordered if item.key
@@ -171,7 +198,7 @@ class FileAssigner:
             assignments[file] = _assign_file(
                 self._name_file(file, item, image_id), image_id, exposure, file_count, reason
             )
-        return assignments
+        return assignments | {file: _isolate_file(assignments[file]) for file in foreign_files}
 
     def _name_file(self, file: WatchedFile, inspection: Inspection, image_id: str) -> Inspection:
         """A manifest has each name once, so a further detector with that name is stored under its path."""
@@ -187,7 +214,7 @@ class FileAssigner:
         """Return the key that a sidecar has in its FITS header or by `image_id_pattern`."""
         if inspection.key or not (pattern := self._options.image_id_pattern):
             return inspection.key and inspection.key.key
-        return match_path(pattern, file.relative_path)
+        return (match := match_path(pattern, file.relative_path)) and format_path_key(match)
 
     def assign_sidecar(self, file: WatchedFile, inspection: Inspection) -> Assignment | None:
         """Return None unless exactly one recorded image has a key that the sidecar states or its path has."""
@@ -195,7 +222,7 @@ class FileAssigner:
         images = self._journal.find_images([stated_key]) if stated_key else []
         if not images and not self._options.image_id_pattern:
             images = self._journal.find_images(_list_word_runs(file.relative_path))
-        if instrument := inspection.exposure.instrument:
+        if instrument := inspection.exposure.instrument or (self._options.instrument or "").strip():
             images = [image for image in images if image[1].instrument in (instrument, None)]
         elif self._requires_stem:
             images = [
@@ -211,6 +238,8 @@ class FileAssigner:
         if len(images) != 1:
             return None
         if (key := images[0][1].key or "") != stated_key and _has_larger_number(file.relative_path, key):
+            return None
+        if not self.first_programs.admit_sidecar(file, inspection, *images[0]):
             return None
         return _assign_file(inspection, *images[0], self._options.file_count)
 

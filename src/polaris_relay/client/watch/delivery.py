@@ -23,7 +23,13 @@ from polaris_relay.client.watch.inspection import WatchOptions
 from polaris_relay.client.watch.intake import PendingFile
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, ObjectStatus
-from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, UploadRequiredError
+from polaris_relay.model.errors import (
+    ConflictError,
+    InvalidInputError,
+    PolarisError,
+    RetryableError,
+    UploadRequiredError,
+)
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT
 from polaris_relay.model.programs import UNASSIGNED_PROGRAM
@@ -36,6 +42,7 @@ RETRY_DELAY_S = 2.0
 _MOVE_TIMEOUT_S = 10.0
 """The time, beyond `settle_s`, for a scan to find a vanished file under another path."""
 _MAX_REPORTED_IMAGES = 4096
+_MAX_REPORT_DELAY_S = 60.0
 
 
 def _get_upload_order(files: list[PendingFile]) -> tuple[bool, float]:
@@ -120,6 +127,8 @@ class DeliveryQueue:
         self._uploads: dict[str, bool] = {}
         """Whether each image that is being uploaded is fresh."""
         self._reported_counts: LRUCache[str, int] = LRUCache(_MAX_REPORTED_IMAGES)
+        self._unreported_keys: set[ObjectKey] = set()
+        """The saved images whose status a task still requests."""
         self._lost_handles: dict[PendingFile, SubmissionHandle] = {}
         """The queued files that the summit has had and lost."""
         self._stale_files: set[PendingFile] = set()
@@ -238,7 +247,10 @@ class DeliveryQueue:
                     handle = replace(handle, declaration=replace(handle.declaration, files=declared))
             saved_id = await self._wait_for_files(handle, files, Milestone.SAVED)
             if files and not is_reported:  # The summit may have lost its catalog, and has now rebuilt it.
-                await self._report_image(handle.object_key)
+                key = handle.object_key
+                if not await self._report_image(key) and key not in self._unreported_keys:
+                    self._unreported_keys.add(key)
+                    self._start_task(self._retry_report(key))
             for item in files.values():
                 item.assignment = replace(item.assignment, image_id=saved_id)
             self.saved_files += files.values()
@@ -264,12 +276,12 @@ class DeliveryQueue:
             if changed := [item for name, item in files.items() if digests.get(name) != item.digest]:
                 raise InvalidInputError(f"{changed[0].file.path} changed during ingest")
         except PolarisError as error:
-            if isinstance(error, ConflictError) and all(item.assignment.fallback for item in files.values()):
+            has_fallback = all(item.assignment.fallback for item in files.values())
+            is_conflict = isinstance(error, ConflictError) and has_fallback
+            if is_conflict and await self._resolve_conflict(declaration.object_key, files.values()):
                 logger.warning(
                     "%s; archiving these files under another ID", error, extra={"image_id": image_id}
                 )
-                for item in files.values():
-                    item.assignment = item.assignment.fallback or item.assignment
             else:
                 self.errors[image_id] = start_monotonic, f"cannot submit image {image_id}: {error}"
                 self._retry_times[image_id] = self._now + RETRY_DELAY_S
@@ -280,6 +292,18 @@ class DeliveryQueue:
         for item in files.values():
             self._lost_handles.pop(item, None)
         return handle
+
+    async def _resolve_conflict(self, key: ObjectKey, files: Collection[PendingFile]) -> bool:
+        """Give `files` another image than `key`. Return False if the summit cannot describe that now."""
+        try:
+            existing = (await self._client.get_object_status(key)).summary.exposure
+        except RetryableError:
+            return False
+        except PolarisError:
+            existing = None
+        for item in files:
+            item.assignment = item.assignment.resolve_conflict(existing)
+        return True
 
     async def _wait_for_files(
         self, handle: SubmissionHandle, files: dict[str, PendingFile], milestone: Milestone
@@ -301,6 +325,13 @@ class DeliveryQueue:
                 self._retry_times[handle.object_key.object_id] = self._now + (0 if is_lost else RETRY_DELAY_S)
                 self.add_files(lacking)
         return handle.object_key.object_id
+
+    async def _retry_report(self, key: ObjectKey) -> None:
+        delay_s = RETRY_DELAY_S
+        await asyncio.sleep(delay_s)
+        while not await self._report_image(key):
+            await asyncio.sleep(delay_s := min(2 * delay_s, _MAX_REPORT_DELAY_S))
+        self._unreported_keys.remove(key)
 
     async def _report_image(self, key: ObjectKey) -> bool:
         """Call `on_held` once for each manifest. Return whether the summit has replied with a manifest."""

@@ -7,6 +7,8 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
+from blake3 import blake3
+
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.errors import NotFoundError, PolarisError
@@ -24,14 +26,15 @@ def _list_summit_ledgers(config: ClusterConfig) -> list[str]:
 
 
 async def send_heartbeats(
-    config: ClusterConfig, directory: Path, get_problems: Callable[[], WatcherProblems]
+    config: ClusterConfig, directory: Path, journal_path: Path, get_problems: Callable[[], WatcherProblems]
 ) -> None:
     """Run until cancelled. A heartbeat that fails is not logged, because `polaris status` reports it."""
     host, directory_name = socket.gethostname(), os.fsencode(directory).decode(errors="replace")
+    journal_id = blake3(os.fsencode(journal_path)).hexdigest(16)
     interval_s = config.settings.link_timeout_s
 
     async def send_to_ledger(ledger: str) -> None:
-        heartbeat = WatcherHeartbeat(host, directory_name, get_problems())
+        heartbeat = WatcherHeartbeat(host, directory_name, get_problems(), journal_id)
         with contextlib.suppress(PolarisError):
             await connections.send_request(
                 ledger, Request.with_json("PUT", WATCHERS_PATH, heartbeat, interval_s)

@@ -148,9 +148,9 @@ class FileIntake:
         """Return the files that have got their assignment. After an exception, a later scan returns them."""
         self.due_monotonic = math.inf
         self._update_scanners()
-        found = {
-            f.fingerprint: f for scanner in self._scanners.values() for f in scanner.list_unsaved_files(now)
-        }
+        unsaved = {path: scanner.list_unsaved_files(now) for path, scanner in self._scanners.items()}
+        self._remove_finished_targets(unsaved)
+        found = {file.fingerprint: file for files in unsaved.values() for file in files}
         for fingerprint, item in self.pending.items():
             item.vanish_monotonic = None if fingerprint in found else item.vanish_monotonic or now
         files = [file for fingerprint, file in found.items() if fingerprint not in self.pending]
@@ -177,7 +177,7 @@ class FileIntake:
             item.copy_path.unlink(missing_ok=True)
 
     def _update_scanners(self) -> None:
-        """A symbolic link's previous target may still have unsaved files."""
+        """A symbolic link's earlier targets may still have unsaved files."""
         target = Path(os.path.realpath(self._link))
         if self._scanners and (target == next(iter(self._scanners)) or not os.path.isdir(target)):
             return
@@ -187,6 +187,14 @@ class FileIntake:
             or DirectoryScanner(path, self._options.settle_s, self._journal.find_saved_fingerprints)
             for path in [*targets, *self._spool_directories]
         }
+
+    def _remove_finished_targets(self, unsaved: dict[Path, list[WatchedFile]]) -> None:
+        """The camera may still be writing to the previous target, so only older ones are removed."""
+        for path in list(unsaved)[2:]:
+            is_known = not self._scanners[path].errors or not os.path.lexists(path)
+            if is_known and not unsaved[path] and path not in self._spool_directories:
+                self._journal.remove_link_target(self._link, path)
+                del self._scanners[path]
 
     def _delay_file(self, file: WatchedFile, reason: str | None, retry_monotonic: float) -> None:
         file.delay_reason, file.retry_monotonic = reason, retry_monotonic
@@ -291,7 +299,7 @@ class FileIntake:
 
     def _assign_files(self, inspections: dict[WatchedFile, Inspection], now: float) -> list[PendingFile]:
         assigner, sidecars = self._assigner, list(self._waiting_sidecars)
-        inspections = assigner.restore_programs(inspections)
+        inspections = assigner.first_programs.restore_programs(inspections)
         ready, waiting = list[PendingFile](), list[PendingFile]()
         science = {
             file: inspection for file, inspection in inspections.items() if inspection.declared.is_image
@@ -305,9 +313,14 @@ class FileIntake:
                     file, replace(inspection, header=None, pixel_sample=None), now, earlier or default
                 )
             )
+        with self._journal.group_writes():
+            joined = {
+                item: assigner.assign_sidecar(item.file, item.inspection)
+                for item in sidecars
+                if science or item.file in inspections
+            }
         for item in sidecars:
-            may_join = bool(science) or item.file in inspections
-            if may_join and (assignment := assigner.assign_sidecar(item.file, item.inspection)):
+            if assignment := joined.get(item):
                 item.assignment = assignment
                 ready.append(item)
             else:

@@ -10,7 +10,7 @@ import fcntl
 import os
 import sqlite3
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -76,6 +76,10 @@ class WatchJournal(IngestJournal):
                     ) from None
             yield
 
+    def group_writes(self) -> contextlib.AbstractContextManager[object]:
+        """The calls in this context are synced once, at its end."""
+        return self._open_transaction()
+
     def select_rows(self, table: str, columns: str, condition: str = "1", *values: object) -> list[Any]:
         """Return no rows if `table` does not exist, because each earlier release had other tables."""
         if not self._has_table(table):
@@ -113,13 +117,18 @@ class WatchJournal(IngestJournal):
         return start_time, bool(is_imported)
 
     def record_link_target(self, link: Path, target: Path) -> list[Path]:
-        """Return the last two targets of `link`, of which `target` is the first."""
-        query = "link_targets", "target", "link = ? ORDER BY rowid DESC LIMIT 2", os.fsencode(link)
+        """Return the targets of `link` that are not removed, the newest first, which is `target`."""
+        query = "link_targets", "target", "link = ? ORDER BY rowid DESC", os.fsencode(link)
         if self.select_rows(*query)[:1] != [(os.fsencode(target),)]:
             with self._open_transaction() as database:
                 row = os.fsencode(link), os.fsencode(target)
                 database.execute("REPLACE INTO link_targets VALUES (?, ?)", row)
         return [Path(os.fsdecode(item)) for (item,) in self.select_rows(*query)]
+
+    def remove_link_target(self, link: Path, target: Path) -> None:
+        with self._open_transaction() as database:
+            row = os.fsencode(link), os.fsencode(target)
+            database.execute("DELETE FROM link_targets WHERE link = ? AND target = ?", row)
 
     def find_saved_fingerprints(self, fingerprints: Collection[bytes]) -> set[bytes]:
         keys = [*fingerprints, *(key[:FINGERPRINT_PREFIX_BYTES] for key in fingerprints)]
@@ -150,15 +159,23 @@ class WatchJournal(IngestJournal):
                 first_ids[data_digest] = known[0]
         return first_ids
 
-    def record_programs(self, digests: Collection[bytes], program: str | None) -> dict[bytes, str]:
-        """Record `program` for new `digests`. Return, by digest, each other program that was stated first."""
-        if program is not None and digests:
+    def record_programs(self, programs: Mapping[bytes, str | None]) -> dict[bytes, str]:
+        """Record the program of each new digest, unless it is None. Return the first program by digest."""
+        if rows := [row for row in programs.items() if row[1] is not None]:
             with self._open_transaction() as database:
                 database.execute(_PROGRAM_TABLE_STATEMENT)
-                rows = [(digest, program) for digest in digests]
                 database.executemany("INSERT OR IGNORE INTO file_programs VALUES (?, ?)", rows)
-        matches = self._select_matches("file_programs", "digest, program", "digest", digests)
-        return {digest: first for digest, first in matches if first != program}
+        return dict(self._select_matches("file_programs", "digest, program", "digest", programs))
+
+    def find_exposures(self, image_ids: Collection[str]) -> dict[str, Exposure]:
+        """This reads every image's row, unless `image_ids` is empty."""
+        rows = self._select_matches("keyed_images", "image_id, exposure", "image_id", image_ids)
+        return {image_id: msgspec.msgpack.decode(exposure, type=Exposure) for image_id, exposure in rows}
+
+    def list_instruments(self) -> set[str | None]:
+        """Return those of the recorded images."""
+        rows = self.select_rows("keyed_images", "exposure")
+        return {msgspec.msgpack.decode(exposure, type=Exposure).instrument for (exposure,) in rows}
 
     def find_images(self, keys: Collection[str]) -> list[tuple[str, Exposure]]:
         """Return the ID and the exposure of each recorded image that has one of `keys`."""

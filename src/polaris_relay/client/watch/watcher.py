@@ -203,7 +203,10 @@ async def watch_directory(
         tasks.create_task(client.open_connections())
         tasks.create_task(
             send_heartbeats(
-                client.config, directory.resolve(), lambda: watcher.get_problems(time.monotonic())
+                client.config,
+                directory.resolve(),
+                client.journal.path,
+                lambda: watcher.get_problems(time.monotonic()),
             )
         )
         await watcher.run_forever()
