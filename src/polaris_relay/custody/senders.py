@@ -38,6 +38,8 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     custody.CustodySignal: Sender.RELAY,
     custody.FileRequest: Sender.LEDGER | Sender.LOCAL_RELAY,
     custody.RelayReport: Sender.LOCAL_RELAY,
+    custody.ReportChanges: Sender.LOCAL_RELAY,
+    custody.BaseAcknowledgement: Sender.LOCAL_LEDGER,
     custody.RelayTelemetry: Sender.LOCAL_RELAY,
     custody.FilesStored: Sender.LOCAL_RELAY,
     custody.ReportRequest: Sender.LOCAL_LEDGER,

@@ -34,6 +34,7 @@ from polaris_relay.protocol.custody_messages import RelayTelemetry
 from polaris_relay.protocol.gateway_messages import RevocationQuery, RevocationUpdate
 from polaris_relay.protocol.membership_messages import AdmissionReply, AdmissionRequest
 from polaris_relay.protocol.network import Envelope, NetworkView, Outgoing
+from polaris_relay.protocol.report_changes import ReportDecoder
 from polaris_relay.protocol.revocations import QUERY_INTERVAL_S, RevocationSet
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.mesh import Mesh
@@ -54,6 +55,7 @@ class Ledger:
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
         self.revocations = RevocationSet(config, node_name, self.mesh.send, self.mesh.generations)
         self._node_name = node_name
+        self._reports = ReportDecoder(self.mesh.send)
         self.watchers = WatcherApi(config, Path(config.nodes[node_name].data_directory))
         self._telemetry: dict[str, RelayTelemetry] = {}
         self.is_summit = self._site == config.get_site(SiteRole.SOURCE)
@@ -127,8 +129,8 @@ class Ledger:
             self.revocations.handle_message(envelope)
         elif isinstance(envelope.message, RelayTelemetry):
             self._telemetry[envelope.source] = envelope.message
-        else:
-            self.driver.post_message(envelope)
+        elif (message := self._reports.decode_message(envelope.source, envelope.message)) is not None:
+            self.driver.post_message(Envelope(envelope.source, message, envelope.sent_time))
 
     def _handle_view(self, view: NetworkView) -> None:
         if self._admission.is_admitted or self.is_summit:

@@ -36,6 +36,7 @@ from polaris_relay.node.sidecar_collector import SidecarCollector
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
 from polaris_relay.protocol.custody_messages import (
+    BaseAcknowledgement,
     Chunk,
     ChunkData,
     FileCustody,
@@ -47,6 +48,7 @@ from polaris_relay.protocol.custody_messages import (
 from polaris_relay.protocol.ingest_messages import ReferenceNotice
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest
+from polaris_relay.protocol.report_changes import ReportEncoder
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.runtime.scheduler_statistics import read_cpu_wait_s
@@ -89,6 +91,7 @@ class RelayDriver:
         self._pool = pool
         self._tasks = tasks
         self._outbox = Outbox()
+        self._reports = ReportEncoder()
         pipeline_ids = pool.pipeline_ids if pool else []
         self._core = RelayCore(config, node_name, store, pipeline_ids, self._outbox, random.SystemRandom())
         self.slow_uploads = self._core.slow_uploads
@@ -225,6 +228,9 @@ class RelayDriver:
 
     @exit_on_error
     def _handle_message(self, envelope: Envelope) -> None:
+        if isinstance(envelope.message, BaseAcknowledgement):
+            self._reports.handle_acknowledgement(envelope.source, envelope.message)
+            return
         self._core.handle_message(envelope, time.monotonic())
         self._request_dispatch()
         self.revocations.handle_message(envelope)
@@ -308,7 +314,8 @@ class RelayDriver:
         for instruction in core.take_instructions(now, defers_file_messages=is_deferring):
             self._tasks.create_task(self._run_instruction(instruction))
         for outgoing in self._outbox.take_messages():
-            self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+            message = self._reports.encode_message(outgoing.destination, outgoing.message, now)
+            self.mesh.send(outgoing.destination, message, outgoing.priority)
             if not (is_deferring or isinstance(outgoing.message, RelayReport | RelayTelemetry)):
                 self._file_message_time = now + _FILE_MESSAGE_INTERVAL_S
         if is_deferring and self._deferred_dispatch is None:

@@ -13,7 +13,7 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
 from polaris_relay.model.manifest import DecodedManifest, DetectorTask, Exposure, convert_record
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, StorageFault
+from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
 from polaris_relay.model.supplements import Comparison
 from polaris_relay.protocol.network import Message, Priority
 
@@ -160,6 +160,8 @@ class RelayReport(Message, frozen=True, kw_only=True):
     """The relay's event loop is short of CPU time."""
     slow_uploads: tuple[SlowUpload, ...] = ()
     """The oldest one of each instrument."""
+    is_base: bool = False
+    """Asks for a BaseAcknowledgement (protocol.report_changes)."""
 
 
 class ReportRequest(Message, frozen=True):
@@ -219,6 +221,34 @@ class ShareReply(Message, frozen=True):
     @classmethod
     def from_share(cls, query_id: int, share: Share, report: RelayReport) -> "ShareReply":
         return cls(query_id, share.held, share.corrupt, report, share.faults, share.missing, share.lost)
+
+
+class ReportChanges(Message, frozen=True):
+    """Relay to ledger, in place of `message`. Its report has no manifests and no claims.
+
+    The other fields are their differences from the report `base_version`, by `SequenceSet.list_changes`.
+    """
+
+    message: RelayReport | ShareReply
+    base_version: int
+    manifests: dict[int, RangeSet]
+    by_rule: list[tuple[int | ShareRule, dict[int, RangeSet]]]
+    """Every rule of the claims. An integer is an index into those of the base."""
+    itemized: dict[SequenceNumber, RangeSet] | None
+    """None if it is unchanged."""
+    empty: dict[int, RangeSet]
+    evicted: dict[int, RangeSet]
+
+
+class BaseAcknowledgement(Message, frozen=True):
+    """Ledger to relay: ReportChanges may refer to this report, or with version 0 to none."""
+
+    incarnation: bytes
+    version: int
+
+    @property
+    def is_heartbeat(self) -> bool:
+        return True
 
 
 class ReleaseFiles(Message, frozen=True):
