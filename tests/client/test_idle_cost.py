@@ -1,11 +1,18 @@
 """The messages that a subscriber costs besides its batches, and its failover times, on a virtual clock."""
 
 import asyncio
+import time
 
 import pytest
 from aiohttp import WSMsgType
 
 from tests.client.simulated_gateways import SimulatedCluster, use_virtual_time
+
+
+@pytest.fixture(autouse=True)
+def synchronize_wall_clock(monkeypatch):
+    """The simulated gateways take their publication times from the virtual clock."""
+    monkeypatch.setattr(time, "time", lambda: time.monotonic())
 
 
 async def start_subscriber(**options):
@@ -77,3 +84,18 @@ async def test_stream_without_a_standby_detects_silence_within_two_seconds():
         gateway.refusal = None
     await cluster.commit_batches(1, 5)
     assert cluster.check_deliveries() < 2.1
+
+
+@pytest.mark.parametrize("delay_s", [0, 3])
+@use_virtual_time
+async def test_subscriber_leaves_a_gateway_that_already_lags_when_it_connects(delay_s):
+    """K590."""
+    cluster = SimulatedCluster(load=0)
+    cluster.gateways[0].delivery_delay_s = delay_s
+    await cluster.commit_batches(22 * 5, 1 / 22)
+    cluster.start_subscribers(1)
+    start_count = len(cluster.commit_times)
+    await cluster.commit_batches(22 * 10, 1 / 22)
+    await asyncio.sleep(5)
+    times = zip(cluster.deliveries[0][start_count:], cluster.commit_times[start_count:], strict=True)
+    assert max(receive_time - commit_time for (_, receive_time), commit_time in times) < 1.3

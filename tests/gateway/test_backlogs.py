@@ -235,3 +235,17 @@ async def test_late_batches_of_a_catch_up_are_not_logged():
         await asyncio.sleep(0.1)
     await asyncio.sleep(2)
     assert list_counters((0, 1002), 1003) == [1000, 1001]
+
+
+@pytest.mark.parametrize("step_count", [1, 30])
+@use_virtual_time
+async def test_stream_with_a_costly_filter_evaluates_it_once_for_each_batch(config, step_count, monkeypatch):
+    """K545. Ten batches arrive in a second. With a `step_count` of 30, each takes 0.3 s, so rounds expire."""
+    add_selection_cost(monkeypatch, lambda batches, _: step_count * len(batches))
+    gateway, start_time = BusyGateway(config), time.monotonic()
+    selections, reader = count_calls(monkeypatch, BatchList, "select_alerts"), await gateway.open_stream()
+    for index in range(2400):
+        await asyncio.sleep(max(0, start_time + index / 10 - time.monotonic()))
+        await gateway.commit_batch(index)
+    sequences = [batch.served.sequence for items in selections for batch in items[0].batches]
+    assert len(sequences) < 1.05 * len(set(sequences)) and len(reader.deliveries) > 600

@@ -4,6 +4,7 @@ Invariant: a payload depends only on its batch, late flag, format, selector and 
 therefore share it, and a stream that has released one can encode it again.
 """
 
+import time
 from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
@@ -25,6 +26,9 @@ _MIN_SOURCE_FRACTION = 0.9
 """A source of which a list needs less is not encoded for it, so that a costly selector does no extra work."""
 _MAX_ENCODED_PARTS = 2
 """Each costs an evaluation of the selector."""
+_SLOW_SELECTION_S = 1.0
+"""A selection that took longer is kept, because its payloads may have the wrong late flag by then."""
+_MAX_KEPT_ALERTS = 1_000_000
 _decode_payloads = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
@@ -79,6 +83,9 @@ class PayloadEncoder:
             PAYLOAD_CACHE_BYTES, lambda payload: min(len(payload), PAYLOAD_CACHE_BYTES)
         )
         """For the streams whose own task sends a batch, so that they share one copy."""
+        self._slow_selections = LRUCache[tuple[bytes, bytes], SelectedAlerts](
+            _MAX_KEPT_ALERTS, lambda selected: min(100 + len(selected.indexes), _MAX_KEPT_ALERTS)
+        )
         self._computations: WeakValueDictionary[bytes, Computation[list[bytes]]] = WeakValueDictionary()
 
     def find_payload(self, key: PayloadKey) -> bytes | None:
@@ -142,11 +149,24 @@ class PayloadEncoder:
         data = self.shared_cache.get_value(_create_key(batches, stream_format, selector))
         return None if data is None else _decode_payloads(data)
 
+    def _select_alerts(self, batches: BatchList, selector: AlertSelector) -> Steps[list[SelectedAlerts]]:
+        kept, start_time = self._slow_selections, time.monotonic()
+        if batches.warnings or selector.reads_extras:  # Such a selection is modified, or holds whole columns.
+            return (yield from batches.select_alerts(selector))
+        if kept and all((batch.identity, selector.digest) in kept for batch in batches.batches):
+            return [kept[batch.identity, selector.digest] for batch in batches.batches]
+        selections = yield from batches.select_alerts(selector)
+        if time.monotonic() - start_time > _SLOW_SELECTION_S:
+            for batch, selected in zip(batches.batches, selections, strict=True):
+                if selected.matches is None:  # Matches would keep their watch list mapped.
+                    kept[batch.identity, selector.digest] = selected
+        return selections
+
     def _encode_list(
         self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector
     ) -> Steps[list[bytes]]:
         payloads = []
-        selections = yield from batches.select_alerts(selector)
+        selections = yield from self._select_alerts(batches, selector)
         for batch, is_late, selected in zip(batches.batches, batches.late_flags, selections, strict=True):
             selected.warnings.extend(batches.warnings)
             count, has_matches = len(selected.indexes), selected.matches is not None

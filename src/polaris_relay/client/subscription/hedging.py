@@ -54,6 +54,7 @@ class HedgePolicy:
         """Whether the stream's lag has grown by _MAX_LAG_GROWTH_S since `reset_lag`."""
         self._lag_s = self._min_lag_s = math.inf
         """From publication to receipt. They include the difference of the two clocks."""
+        self._has_lag_baseline = False
         self._has_reported_lag = False
         """Until a move or the last awaited batch, a delivery restores no credit, because it is behind."""
         self._has_packets = has_packets
@@ -89,7 +90,8 @@ class HedgePolicy:
         is_paced: bool = False,
     ) -> None:
         """Account for `size` bytes, which arrived after `wait_s` and completed `events`."""
-        envelopes = [event.envelope for event in events if type(event) is BatchDelivery]
+        deliveries = [event for event in events if type(event) is BatchDelivery]
+        envelopes = [delivery.envelope for delivery in deliveries]
         has_content = envelopes or any(isinstance(event, Packet) for event in events)
         has_pacing_changed, self.is_paced = is_paced != self.is_paced, is_paced
         full_credit_s = self._get_full_credit_s(is_transferring=True)
@@ -103,6 +105,10 @@ class HedgePolicy:
         self._transfer_s += wait_s if self._transfer_bytes else 0.0
         self._transfer_bytes += size
         if envelopes:
+            if not self._has_lag_baseline and not envelopes[-1].late and not deliveries[-1].pending_count:
+                # The gateway may lag from the start. A wrong wall clock costs one message to the standby.
+                self._has_lag_baseline = True
+                self._min_lag_s = min(self._min_lag_s, time.monotonic() - time.time())
             self._record_batches(envelopes)
         if not is_inside_event:
             self._transfer_bytes, self._transfer_s = 0, 0.0
