@@ -65,3 +65,65 @@ new disk still does: 1,000 random IDs fit in no 4 KB. Past 1,800 epochs it answe
 A gateway of 0.6.0 would refuse the new version with status 400, which ends a subscriber, so gateways list their epochs while any peer is that old.
 
 **Limit.** A stored cursor fails with 503 if more than 16 ranges older than its 64 newest epochs change afterwards. Before, only new old epochs counted.
+
+## Any number of epochs (K787, K788, K78, K941, K497, K705)
+
+A summit process draws an epoch for each program, and up to about 48 for placements. Version 2 took all but the newest 64 for closed, so a stored cursor failed once 17 older ones had grown.
+Ten years can have 50,000 epochs.
+
+### Fewer epochs
+
+| Option | Verdict |
+| --- | --- |
+| Continue an epoch after a restart | No rule tells a restart from a rollback, and a reused number loses data. |
+| One epoch for all programs with public alerts | A table may make them private later. A cursor would then pass hidden batches for good, and a member's arrivals cursor would get a gap for each embargoed image. |
+| Programs and placements in the counter's high bits | As many ranges as there were epochs, and release 0.7.0 would apply one program's terms to all. |
+| Close an epoch when 64 newer ones exist | Version 2 would work, but 1,000 alternating programs would draw an epoch for each image. |
+| Placement epochs only for a program whose own owners have changed 64 times | Chosen. One busy instrument no longer gives every program an epoch for each placement. The limit of 48 is gone, beyond which claims fragmented. |
+| Consecutive IDs for a process's public epochs | Chosen. They cost a cursor nothing. Private ones stay random, because a gap would count them. |
+
+So epochs still add up over programs and restarts. The rest of this design removes what they cost.
+
+### Version 3
+
+| Option | Verdict |
+| --- | --- |
+| List every epoch of the newest processes | 2,700 characters for 1,000 programs, and a backlog of an older process that commits late still breaks it. |
+| Replay from the boundary when the sketch fails | It repeats batches. |
+| Undo growth by scanning each epoch from its end | No new table, but it misses a waiting image that fills a gap. |
+| A sketch of the batches published by a time T, and a list of the epochs with later ones | Chosen. T is two to three minutes ago, and stands still while the issuer is not current. |
+
+A gateway first tries what it knows. If that fails, it omits the batches published after T, from the new table `publications`. If that fails too, and for a stored cursor of version 2,
+it takes T from the cursor's newest listed batch.
+
+- **Gaps.** An epoch with many gaps is sketched below a counter. By arithmetic, 12,000 waiting images used to give a cursor that no gateway accepted.
+- **Start times.** Epochs that have only batches from before the start are omitted, and looked up again.
+- **Private programs.** Each has its own section, which a token without that program passes on unread. Decoding it for that token would have let a former member probe for new images.
+- **Upgrades.** While a gateway of 0.7.0 answers, the others issue version 2.
+
+| Case | Characters before | After |
+| --- | --- | --- |
+| 49,000 epochs, 100 of them active; 5,000 grow later | Refused after 17 | Under 2,300 |
+| `--start TIME` with 300 programs, on a cluster | 14 for each program | 226 |
+| 64 private programs and 100 restarts | Only for the same programs | Under 16,400, for any programs |
+
+### Idle nodes and reports
+
+A worker now gets only the changed epochs of the state. An operation on large sets is cached by the identity of its operands. A relay's report with 32 epochs or more is its difference
+from one that the ledger has acknowledged: under 600 bytes in a test with 170 and with 10,000 epochs.
+
+A local cluster with 2,200 programs, one run each on a shared machine. The reports were not yet changed in these runs, and the first two changes were not measured separately.
+
+| | Without epochs | Before | After |
+| --- | --- | --- | --- |
+| Cores of an idle gateway, main process and worker | 0.04 | 0.31 to 0.36 | 0.05 to 0.07 |
+| Cores of an idle ledger | 0.02 | 0.09 | 0.065 |
+| 20 images, one after another, s | 1.2 to 1.8 | 5.1 | 2.5 |
+
+### Limits
+
+- **K942.** A step that changes a set still copies and compares all of its epochs, in ledgers and gateways. Only sets that share their unchanged parts would remove that.
+- Each epoch with a batch in the last three minutes adds 2 to 6 characters, or 13 if its ID is random. So does each one with fresh batches during a replay.
+- A cursor fails if over 16 ranges of batches that were proposed before T become known after it, in epochs that have been idle since.
+- A cursor of an unrestricted token has one section for all private programs, so a token with only some of them gets 503.
+- A gateway with a new disk still lists every epoch until it is current: about 2,000 random IDs, or about 10,000 consecutive ones.

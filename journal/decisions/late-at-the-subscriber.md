@@ -22,4 +22,7 @@ unflagged. The new one got them at 50 s, unflagged, and at 98 s, late.
 
 No gateway can make `late` of an event cover the time after its write. Take two runs in which the subscriber's kernel acknowledges the whole event before the deadline. In one the
 program reads it at once, and in the other after the deadline. The stream is one-way, so the gateway sees the same packets and has written the same bytes, but the right flags differ.
-Only code at the reader can decide, and a plain reader runs none. The flag is therefore defined for the start of the delivery. `tests/gateway/test_late_events.py` is the second run.
+Only code at the reader can decide, and a plain reader runs none. The flag was therefore defined for the start of the delivery. `tests/gateway/test_late_events.py` is the second run.
+
+That argument covers only what the buffers hold. The audit saw events whose writes the gateway itself finished after the deadline. An event of 32 kB or more therefore has `late` as its last key,
+in a gzip segment of its own, and the gateway decides it when it writes the last 64 kB. The payload stays shared. Test: `tests/gateway/test_slow_events.py`.

@@ -265,3 +265,24 @@ async def test_stored_cursors_resume_at_a_real_gateway_after_many_old_epochs_hav
                 f"image-{item}-1" for item in epochs[:100]
             )
             await reader.read_until("heartbeat", pending_count=0)
+
+
+def test_claims_of_a_busy_program_do_not_grow_beside_many_other_programs():
+    """K497. Each of 100 programs has a few images, and one has many, with 60 placements in turn."""
+    placement = Mock(rank_relays=lambda site, index: [index, index])
+    context = Mock(rng=random.Random(0), get_wall_time=lambda: 1.8e9, placement=placement)
+    context.config.sites = ["summit"]
+    allocator = SequenceAllocator(context, Mock(sequences=EMPTY_SEQUENCES, references=EMPTY_SEQUENCES))
+
+    def create_sequences(program, count):
+        exposure, entries = create_exposure(program), [[Mock(placement_index=index)] for index in range(60)]
+        return [
+            allocator.create_sequence(exposure, needs_batch=True, entries=entries[index % 60])
+            for index in range(count)
+        ]
+
+    assert len({item.epoch for index in range(100) for item in create_sequences(f"p{index}", 5)}) == 100
+    sequences = create_sequences("busy", 1200)[120:]
+    for index in range(60):
+        (counters,) = SequenceSet.from_numbers(sequences[index::60]).epochs.values()
+        assert len(counters.ranges) == 1

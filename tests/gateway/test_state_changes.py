@@ -1,6 +1,7 @@
 """K788: the work of an idle node, and the size of a worker's update, do not follow the number of epochs."""
 
 import pickle
+import sys
 
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from polaris_relay.gateway.state_changes import apply_changes, compute_changes
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from tests.expected_failures import parametrize_trigger
 
 
 def create_set(epoch_count, stop=5):
@@ -38,3 +40,22 @@ def test_repeated_operation_on_many_epochs_compares_none_of_them():
     assert len(calls) <= 6  # Other tests may have filled the cache, which is then cleared once.
     for stop in range(1, 400):  # A new set may get the address of a discarded one.
         assert len(create_set(200, stop) - second) == 200 * max(stop - 3, 0)
+
+
+@parametrize_trigger("epoch_count", 10, 5000, "K942: an operation on a changed set visits every epoch")
+def test_work_for_one_new_batch_does_not_follow_the_epochs(epoch_count):
+    known, line_counts = create_set(epoch_count), []
+    held = known.with_number(SequenceNumber(7, 5))
+
+    def count_line(*_):
+        line_counts.append(1)
+        return count_line
+
+    previous_function = sys.gettrace()
+    sys.settrace(count_line)
+    try:
+        difference = held - known
+    finally:
+        sys.settrace(previous_function)
+    assert list(difference) == [SequenceNumber(7, 5)]
+    assert len(line_counts) < 500

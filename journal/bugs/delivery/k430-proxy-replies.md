@@ -12,7 +12,7 @@ or cutout, and an `ErrorBody` for an error. Any other reply is a retryable failu
 
 **Rejected.** A new identifying header, because gateways of 0.6.0 lack it. Their CORS headers, because proxies add and remove those.
 
-**Cost.** A proxy's permanent refusal (401, 413, 414) at every URL makes a stream retry with warnings instead of raising. A proxy's error in
-exactly a gateway's JSON form is still believed.
+**Cost.** A proxy's error in exactly a gateway's JSON form is still believed. A proxy's refusal (401, 413, 414, 431) made a stream retry for ever. It now raises if that is the last reply of every URL
+and no request has ever succeeded (`test_stream_fails_if_a_proxy_has_only_ever_refused_it_at_every_url`).
 
 **Test.** `tests/client/test_unusable_urls.py::test_reply_of_a_reverse_proxy_is_neither_a_result_nor_final`; 7 of its 8 cases failed first.

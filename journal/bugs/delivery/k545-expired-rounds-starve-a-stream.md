@@ -12,6 +12,8 @@ more with every batch late, and cannot expire again. The tester's script now giv
 **Rejected, by arithmetic.** Always encoding the expired batches again doubles their cost, so a stream that needs over half of a core would stay behind.
 Always omitting them would send nothing to a stream that is slower than the arrivals.
 
-**Limit.** A stream that cannot keep up still gets the oldest fresh batches first, and pays twice for a round that expires entirely.
+**Later.** A round that expired entirely was still evaluated twice. [Expiry by span](../../decisions/arrival-order.md) covers rounds of up to 3 s, and made longer ones expire more often.
+A selection that takes over 1 s is therefore kept for the second encoding. A stream at a third of the arrival rate then got 689 batches in place of 430, on a virtual clock
+(`test_stream_with_a_costly_filter_evaluates_it_once_for_each_batch`). One with a watch list or extra fields still pays twice, and any stream gets the oldest fresh span first.
 
 Test: `test_stream_that_starts_one_deadline_behind_finishes_its_rounds`. Before the fix, the slower of its two streams got no batch in 16 s.

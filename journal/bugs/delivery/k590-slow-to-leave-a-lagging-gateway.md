@@ -12,4 +12,5 @@ more often than that. After a request for this reason, deliveries no longer rest
 On a virtual clock, with a gateway that loses 0.5 s each second, the latest batch takes under 1.3 s, and took 3.3 to 4.0 s
 (`test_subscriber_leaves_a_gateway_that_delivers_steadily_and_falls_behind`).
 
-**Limit.** A gateway that is already behind by a constant time when the subscriber first connects is still found by the periodic message.
+**Later.** A gateway that was behind from the start showed no growth. The first minimum is now a lag of 0 by the wall clock, once a delivery has nothing pending. A clock that is over 1 s ahead costs one message,
+and one that is behind leaves the periodic message (`test_subscriber_leaves_a_gateway_that_already_lags_when_it_connects`).

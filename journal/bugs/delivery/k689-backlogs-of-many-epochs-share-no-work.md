@@ -1,4 +1,4 @@
-# K689: backlogs of many epochs shared no work (open)
+# K689: backlogs of many epochs shared no work
 
 **Symptom.** On 60 machines, a burst of 100 batches a second for 20 s kept every gateway at 7.4 of 8 cores for another 80 s. Some subscribers got its batches 60 to 105 s late.
 
@@ -28,4 +28,21 @@ The pacer's fix stays. That combination has not run on separate machines.
 
 In the burst, 40% of a worker's samples were in `encode_payloads`, 12% in planning and 9% in TLS. At 22 batches a second a gateway already uses 3 of its 8 cores, so 100 a second need more than it has, whatever the order.
 
-Tests, of which the first is expected to fail: `test_lagging_streams_of_many_epochs_get_the_oldest_batches_first_and_merge` and `test_unpaced_bytes_above_the_rate_leave_half_of_it_to_fragments`.
+Tests of that time: `test_lagging_streams_of_many_epochs_get_the_oldest_batches_first_and_merge` and `test_unpaced_bytes_above_the_rate_leave_half_of_it_to_fragments`.
+
+## The fix
+
+[Backlogs now advance in the order of arrival](../../decisions/arrival-order.md), and groups share their replays. An independent tester's case has four workers, a burst of 4.5 times the rate,
+an outage of 10 s and throttled readers. On 0.7.0, a delivery of the backlog cost 1.4 to 1.6 times a current one, and 2,085 of 3,570 streams still lagged after 90 s.
+
+| Run on six cores of a shared machine | µs a delivery: current | Backlog | Catch-up, s | A work-conserving server, s |
+| --- | --- | --- | --- | --- |
+| 3,474 streams | 15.8 | 4.3 | 12 | 19 |
+| 3,570 | 15.5 | 3.6 | 6 | 23 |
+| 3,570 | 15.8 | 4.3 | 16 | 25 |
+| 3,570 (`--full`) | 16.5 | 3.7 | 18 | 25 |
+
+Every stream got every batch once. The late large batch before the burst, and K500, were not reproduced. Two mechanisms that could explain the first are gone: a large batch waited for all later ones of
+lower epochs, and [K875](k875-small-batches-wait-behind-a-waiting-one.md).
+
+Tests: `tests/gateway/test_backlogs.py`, and `test_lagging_streams_of_many_epochs_get_the_oldest_batches_first_and_merge`.

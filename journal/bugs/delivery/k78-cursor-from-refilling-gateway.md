@@ -32,3 +32,5 @@ characters of base64 hold at most 6,144. A denser encoding would move the limit 
 cursor would then die with the issuer's disk. `tests/gateway/test_cursor_limit.py` checks that 1,800 epochs resume, that 1,801 are refused, that their sketch would
 be undecodable, and that the refusal ends once the gateway is current.
 `test_gateway_with_a_new_disk_issues_a_cursor_for_any_number_of_epochs` is the strict expected failure.
+
+**Version 3** ([decision](../../decisions/cursor.md#version-3)) removes the limit of 16 changed ranges for a stored cursor. The refusal at a new disk now follows the cursor's length: about 2,000 random IDs.

@@ -18,3 +18,6 @@ range for every change, and every report, catalog commit and receipt calculation
 rest share an epoch and fragment as before. Sequence order is no longer the order of sealing, as was already so with three ledgers.
 
 **Test.** `test_claims_do_not_grow_with_images_whose_owners_alternate`.
+
+**Later.** The limit on a process's epochs is gone, and owner changes are counted for each program ([decision](../../decisions/cursor.md#fewer-epochs)). With 48 programs, the limit had left no epoch for any placement.
+Claims that are already fragmented stay so, but a report carries only the epochs that change. Test: `test_claims_of_a_busy_program_do_not_grow_beside_many_other_programs`.

@@ -24,4 +24,5 @@ The changes were not measured separately.
 ## What remains
 
 With eight relays and 170 epochs a report has 14 kB, and each relay of the summit sends one for each image. Decoding and comparing them is about half of the summit ledger's 0.6 cores at 22 images a second.
-Reports that carry only the changed epochs would remove that. They are not built.
+Reports now [carry only the changed epochs](../../decisions/cursor.md#idle-nodes-and-reports) (`tests/protocol/test_report_changes.py`). That has not run on separate machines.
+A restarted ledger drops the first such report of each relay, and gets whole ones a round trip later.
