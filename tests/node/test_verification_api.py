@@ -1,6 +1,7 @@
 """The ledger's route of `polaris verify`, in front of a simulated site."""
 
 import asyncio
+import socket
 from types import SimpleNamespace
 
 import pytest
@@ -33,7 +34,10 @@ async def test_verification_ends_when_its_client_disconnects(batches_only, monke
         verifications.put_nowait((result := post_event(function))[0])
         return result
 
+    connections = []
+
     async def verify_site(request):
+        connections.append(request.get_extra_info("socket"))
         try:
             api = VerificationApi(SimpleNamespace(call_core=call_core, post_event=post_event))
             return await api._verify_site(request)
@@ -50,6 +54,8 @@ async def test_verification_ends_when_its_client_disconnects(batches_only, monke
             url = f"http://127.0.0.1:{runner.addresses[0][1]}/"
             request = asyncio.ensure_future(session.post(url, json={"batches_only": batches_only}))
             verification = await verifications.get()
+            assert connections[0].getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+            assert connections[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) < 60
             request.cancel()
         await asyncio.wait_for(returned.wait(), 10.0)
     finally:

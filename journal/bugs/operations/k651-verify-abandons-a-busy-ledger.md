@@ -12,5 +12,5 @@ A ledger without such a reply must first pass an ordinary check, so a dead host 
 
 **Tests.** `tests/client/test_site_verification.py` and `tests/node/test_verification_api.py`. The run on separate machines was not repeated.
 
-**Cost.** A ledger that is paused or loses power during a verification is left after 30 s instead of 3 s. A client whose host loses power closes no connection, so its verification runs to the end.
+**Cost.** A ledger that is paused or loses power during a verification is left after 30 s instead of 3 s. A client whose host loses power closes no connection, so TCP keepalive ends its verification after a minute.
 The listings that precede the verification keep the short timeout.

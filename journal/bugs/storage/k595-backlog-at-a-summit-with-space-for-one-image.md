@@ -32,6 +32,7 @@ verification would hide the copy that a failed verification needs for its repair
 
 **Tests.** `tests/ledger/test_space_grants.py::test_image_whose_last_file_exceeds_the_free_space_keeps_its_grant_until_the_eviction`,
 `tests/simulation/test_small_disks.py::test_full_summit_verifies_an_image_during_its_commit_and_keeps_it_until_the_batch`, and in `tests/simulation/test_extra_faults.py`
-`test_backlog_of_eight_images_passes_a_summit_with_space_for_one`, whose seed 40265 is an expected failure.
+`test_backlog_of_eight_images_passes_a_summit_with_space_for_one`, whose seed 40265 has passed since the timeouts of votes changed.
+K650 remains for a larger backlog: `tests/simulation/test_backlog_at_a_full_summit.py` has 40 images as an expected failure.
 
 **Cost.** An image whose batch takes over a minute is read twice at the other sites.

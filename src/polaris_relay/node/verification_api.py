@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 
 from aiohttp import web
 
@@ -13,8 +14,11 @@ from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.node.request_pacing import RequestPacer
 from polaris_relay.runtime.http import create_json_response
+from polaris_relay.transport.sockets import set_tcp_option
 
 _DISCONNECTION_CHECK_INTERVAL_S = 0.5
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 20, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 4}
+"""A client whose host has lost power closes no connection. These end it after a minute."""
 _THREAD_SHARE = 0.5
 
 
@@ -33,6 +37,11 @@ class VerificationApi:
 
     async def _verify_site(self, request: web.Request) -> web.Response:
         verify_request = await read_json_body(request, VerifyRequest)
+        if connection := request.get_extra_info("socket"):
+            with contextlib.suppress(OSError):  # The connection may be closed already.
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for name, value in _KEEPALIVE_OPTIONS.items():
+                set_tcp_option(connection, name, value)
         loop = asyncio.get_running_loop()
         reports: asyncio.Queue[VerifyReport] = asyncio.Queue()
 
