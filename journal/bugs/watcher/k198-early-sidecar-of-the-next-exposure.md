@@ -1,4 +1,6 @@
-# K198: The next exposure's early sidecar joined the previous image (partly open)
+# K198: The next exposure's early sidecar joined the previous image (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** A review.
 

@@ -1,4 +1,6 @@
-# K215: Integer tiles that were encoded again were published again (partly open)
+# K215: Integer tiles that were encoded again were published again (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

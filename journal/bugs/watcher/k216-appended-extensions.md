@@ -1,4 +1,6 @@
-# K216: A mosaic whose extensions were appended slowly was published several times (partly open)
+# K216: A mosaic whose extensions were appended slowly was published several times (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

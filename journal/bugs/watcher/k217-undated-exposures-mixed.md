@@ -1,4 +1,6 @@
-# K217: Undated exposures took a dropped detector from the next one (partly open)
+# K217: Undated exposures took a dropped detector from the next one (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

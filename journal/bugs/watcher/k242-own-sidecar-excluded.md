@@ -1,4 +1,6 @@
-# K242: An exposure's own sidecar was excluded (partly open)
+# K242: An exposure's own sidecar was excluded (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

@@ -1,4 +1,6 @@
-# K243: A detector with an unpublished preview got no alerts, or got them twice (partly open)
+# K243: A detector with an unpublished preview got no alerts, or got them twice (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

@@ -1,4 +1,6 @@
-# K273: Exposures under 5 s apart mixed after a dropped detector (partly open)
+# K273: Exposures under 5 s apart mixed after a dropped detector (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** A review.
 

@@ -1,4 +1,6 @@
-# K281: A watcher took another camera's simultaneous exposure for its own (partly open)
+# K281: A watcher took another camera's simultaneous exposure for its own (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

@@ -1,4 +1,6 @@
-# K29: A late file whose name was taken got no alerts (partly open)
+# K29: A late file whose name was taken got no alerts (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 Found by a review of the manual. If another client had put other bytes under a late file's name, the file was archived
 without alerts.

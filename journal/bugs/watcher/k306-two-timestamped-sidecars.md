@@ -1,4 +1,6 @@
-# K306: An image with two timestamped sidecars stayed partial (partly open)
+# K306: An image with two timestamped sidecars stayed partial (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

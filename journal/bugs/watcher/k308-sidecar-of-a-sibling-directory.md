@@ -1,4 +1,6 @@
-# K308: After one missing sidecar, each image takes the next exposure's (open)
+# K308: After one missing sidecar, each image takes the next exposure's (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

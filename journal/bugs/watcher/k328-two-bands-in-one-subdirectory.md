@@ -1,4 +1,6 @@
-# K328: Simultaneous files of two bands in one subdirectory become one image (open)
+# K328: Simultaneous files of two bands in one subdirectory become one image (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** A review. It repeated on a cluster.
 

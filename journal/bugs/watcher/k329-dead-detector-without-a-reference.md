@@ -1,4 +1,6 @@
-# K329: A dead detector was split from its image while the summit knew no reference (partly open)
+# K329: A dead detector was split from its image while the summit knew no reference (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester's random camera, after the summit had lost its disks in an outage. It repeated on a cluster with a field that has no reference.
 

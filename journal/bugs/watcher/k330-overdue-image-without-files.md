@@ -1,4 +1,6 @@
-# K330: An image without files is overdue after its compressed version is saved (open)
+# K330: An image without files is overdue after its compressed version is saved (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester's random camera. It repeated on a cluster.
 

@@ -1,4 +1,6 @@
-# K343: A constant sidecar in a reused directory gets its notice before its exposure arrives (open)
+# K343: A constant sidecar in a reused directory gets its notice before its exposure arrives (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester.
 

@@ -1,4 +1,6 @@
-# K360: A moved exposure took the next exposure's constant sidecar (partly open)
+# K360: A moved exposure took the next exposure's constant sidecar (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. It was a regression from K274.
 

@@ -1,4 +1,6 @@
-# K364: After a directory was renamed, all but one of its equal sidecars got late notices (partly open)
+# K364: After a directory was renamed, all but one of its equal sidecars got late notices (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. It was a regression from K360.
 

@@ -1,4 +1,6 @@
-# K365: A time correction beside a late detector repeats the alerts of a camera with a dead detector or an extra FITS file (open)
+# K365: A time correction beside a late detector repeats the alerts of a camera with a dead detector or an extra FITS file (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. K345's fix left it.
 

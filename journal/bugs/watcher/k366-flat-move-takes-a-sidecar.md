@@ -1,4 +1,6 @@
-# K366: An exposure that moves into a subdirectory takes the next exposure's constant sidecar (open)
+# K366: An exposure that moves into a subdirectory takes the next exposure's constant sidecar (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. K360's fix left it.
 

@@ -1,4 +1,6 @@
-# K367: A watcher without its journal publishes dated files again after a coarse quantization (open)
+# K367: A watcher without its journal publishes dated files again after a coarse quantization (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. It is a further trigger of K26.
 

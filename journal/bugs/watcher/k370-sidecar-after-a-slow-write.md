@@ -1,4 +1,6 @@
-# K370: A sidecar that followed a slow write by over 10 s missed its image (partly open)
+# K370: A sidecar that followed a slow write by over 10 s missed its image (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. It was a regression from K342.
 

@@ -1,4 +1,6 @@
-# K376: An undated dead detector is split from its image if the reference has another suffix (open)
+# K376: An undated dead detector is split from its image if the reference has another suffix (superseded)
+
+The code and the tests that this entry describes were replaced by [stated exposure keys](../../decisions/exposure-keys.md). Its trigger has not been run since.
 
 **Found by.** An independent tester. It is no regression.
 
