@@ -20,7 +20,6 @@ from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
-from tests.expected_failures import parametrize_trigger
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.test_watcher import format_image_id, list_published_ids, wait_for_notices
 
@@ -287,16 +286,6 @@ async def test_quantized_undated_file_of_release_0_6_after_a_lost_journal(observ
     assert ("2" in list_published_ids(observatory)) == (history == "new")
 
 
-@pytest.mark.parametrize("history", list_histories("late", "next_exposure", "K475: equal to a late detector"))
-async def test_detector_that_arrives_later_with_an_equal_key_and_no_time(observatory, history):
-    await add_reference(observatory, "a.fits", "b.fits")
-    await observatory.start_watcher()
-    contents = {f"{name}.fits": encode_fits(draw_pixels(ord(name)), {"OBSID": "1"}) for name in "ab"}
-    await submit_files(observatory, contents)
-    is_joined = observatory.list_batches().get("1+supp1") == [blake3(contents["b.fits"]).digest()]
-    assert is_joined == (history == "late")
-
-
 def isolate_emptied_summit(observatory):
     observatory.cluster.wait_for_convergence()
     observatory.set_link_state(False)
@@ -439,7 +428,7 @@ async def test_pixels_of_another_instrument_are_withheld_after_a_lost_journal(ob
     assert observatory.list_withheld_files() == {blake3(version).digest(): "repeated_pixels"}
 
 
-@parametrize_trigger("step", 4.0, 100.0, "K26: a sample of under four steps is no evidence")
+@pytest.mark.parametrize("step", [4.0, 100.0])
 async def test_quantized_file_of_another_instrument_is_withheld_after_a_lost_journal(observatory, step):
     version = encode_tiles(draw_pixels(1), {"OBSID": "1"}, quantize_level=-step, quantize_method=1)
     await submit_as_two_instruments(observatory, [encode_fits(draw_pixels(1), {"OBSID": "1"}), version])

@@ -22,10 +22,12 @@ class WithheldReason(enum.StrEnum):
     """An image with another key has the same pixels, in any encoding."""
     PREDATES_KEYS = "predates_keys"
     """A watcher without keys may have published the file's exposure."""
+    UNFINISHED = "unfinished"
+    """The file looks preallocated. It holds no slot, so a finished file of its detector is processed."""
 
 
 class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The client derives it from the file alone, except for `withheld` and `predates_journal`."""
+    """The client derives it from the file alone, except for `withheld` and the two flags."""
 
     withheld: WithheldReason | None = None
     header_time_s: float | None = None
@@ -45,6 +47,12 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     """Of the whole file before gzip or bzip2. Empty for any other file."""
     sample: Annotated[bytes, msgspec.Meta(max_length=1024)] = b""
     """See `model.pixel_sample`. Empty without a sample."""
+    is_ambiguous: bool = False
+    """The summit has withheld the file as KEY_REUSED because it could not compare it, so that mark stays."""
+
+
+def is_unfinished(origin: FileOrigin | None) -> bool:
+    return origin is not None and origin.withheld is WithheldReason.UNFINISHED
 
 
 def is_other_exposure(origin: FileOrigin | None, first: FileOrigin | None) -> bool:

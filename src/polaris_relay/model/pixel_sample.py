@@ -33,7 +33,7 @@ class PixelSample(msgspec.Struct, frozen=True):
         """Return whether one compression, decompression or quantization explains both samples.
 
         Two files without tiles are told apart by the digests of their data. A step above the range of the
-        pixels agrees with any sky, so it is no evidence about another instrument's file.
+        pixels agrees with any sky, so such a step of `other` is no evidence about another instrument's file.
         """
         step = max(self.quantization_step, other.quantization_step)
         if len(self.values) != len(other.values) or not (step or self.is_tiled or other.is_tiled):
@@ -45,7 +45,8 @@ class PixelSample(msgspec.Struct, frozen=True):
                     return False
                 compared.append(own)
         return 2 * len(compared) > len(self.values) and (
-            not is_other_instrument or max(compared) - min(compared) >= _MIN_RESOLVED_STEPS * step
+            not is_other_instrument
+            or max(compared) - min(compared) >= _MIN_RESOLVED_STEPS * other.quantization_step
         )
 
 

@@ -155,9 +155,11 @@ class FileAssigner:
         }
         # Of two files with equal pixels, the older one keeps its alerts.
         ordered = sorted(files.items(), key=lambda item: item[0].modification_time_ns)
+        # The sample of an unfinished file would withhold the finished one, if its writer changes the key.
+        samples = {file: item.pixel_sample for file, item in ordered if not file.is_preallocated}
         first_images = self._journal.record_images(
             [
-                (item.key, exposures[file], item.origin.data_digest, item.pixel_sample)
+                (item.key, exposures[file], item.origin.data_digest, samples.get(file))
                 for file, item in ordered
                 if item.key
             ]
@@ -188,11 +190,9 @@ class FileAssigner:
                 exposure, file_count = replace(item.exposure, key=image_id), 1
             else:
                 image_id, exposure, file_count = item.key.image_id, exposures[file], self._options.file_count
-                reason = (
-                    WithheldReason.REPEATED_PIXELS
-                    if first_images[item.origin.data_digest] != image_id
-                    else None
-                )
+                is_repeated = first_images[item.origin.data_digest] != image_id
+                reason = WithheldReason.REPEATED_PIXELS if is_repeated else None
+                reason = WithheldReason.UNFINISHED if file.is_preallocated else reason
             if self._history and self._history.may_be_published(file, item):
                 reason = WithheldReason.PREDATES_KEYS
             assignments[file] = _assign_file(

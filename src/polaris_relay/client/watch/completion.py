@@ -39,14 +39,17 @@ def read_sample(file: WatchedFile) -> None:
 
 
 def _ends_with_zeros(file: WatchedFile) -> bool:
+    """Only the first image counts, because a further one may be an empty mask."""
     with open_descriptor(file.path) as descriptor:
-        return os.pread(descriptor, _SAMPLE_BYTES, max(file.size - _SAMPLE_BYTES, 0)) == bytes(_SAMPLE_BYTES)
+        tail = os.pread(descriptor, _SAMPLE_BYTES, max(file.size - _SAMPLE_BYTES, 0))
+    return tail == bytes(_SAMPLE_BYTES) and count_images(file.path) == 1
 
 
 def find_delay(file: WatchedFile, unchanged_s: float, *, is_renamed: bool) -> Delay | None:
     """Return None if the file is to be submitted. `is_renamed` states that it got its name when complete."""
     if (header := read_fits_header(file.path)) is None:
         return None
+    file.is_preallocated = not is_renamed and (file.has_holes or _ends_with_zeros(file))
     if unchanged_s >= TRUNCATION_TIMEOUT_S:
         file.is_truncated = is_truncated(file.path, requires_padding=False)  # Some writers never pad.
         return None
@@ -60,6 +63,6 @@ def find_delay(file: WatchedFile, unchanged_s: float, *, is_renamed: bool) -> De
         return None
     if (count := header.get_number("NEXTEND")) and count > sum(1 for _ in read_extension_headers(file.path)):
         return Delay("it has fewer extensions than NEXTEND", PAUSE_TIMEOUT_S)
-    if _ends_with_zeros(file) and count_images(file.path) == 1:  # A further image may be an empty mask.
+    if file.is_preallocated:
         return Delay("it ends with zeros, like a preallocated file", PAUSE_TIMEOUT_S)
     return None

@@ -54,6 +54,8 @@ class WatchedFile(msgspec.Struct, eq=False):
     """Whether a saved file had the same `sample`, as after a move or a change of metadata."""
     is_truncated: bool = False
     """Set by `completion.find_delay` when it stops waiting for the rest of the file."""
+    is_preallocated: bool = False
+    """The same, for a file with holes or trailing zeros."""
     delay_reason: str | None = None
     """Why the last attempt did not inspect the file."""
     retry_monotonic: float = -math.inf

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
-from polaris_relay.ledger.ingest.keyed_files import assign_keyed_files
+from polaris_relay.ledger.ingest.keyed_files import assign_keyed_files, withhold_late_detectors
 from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjects
 from polaris_relay.ledger.ingest.pairing import assign_files, is_ignored
 from polaris_relay.ledger.ingest.pinning import Pinner
@@ -191,6 +191,9 @@ class DeclarationResolver:
             file_count = declaration.file_count or submission.file_count or None
             declaration = replace(declaration, file_count=file_count)
             submission.assignments = assign_keyed_files(declaration, exposure, reference, earlier, ignored)
+            if exposure.is_science:
+                deadline_s = self._context.config.get_deadline_s(exposure.instrument)
+                submission.assignments = withhold_late_detectors(submission.assignments, earlier, deadline_s)
         else:
             submission.assignments = assign_files(declaration, reference, earlier, ignored)
 

@@ -1,8 +1,8 @@
 """The files of a keyed image, which grows file by file.
 
-A file is identified by its name and digest. Of a detector's files, the first that does not reuse the key is
-processed or withheld, and each later one is a version, which is only archived. Sidecars never count toward
-completeness.
+A file is identified by its name and digest. Of a detector's files, the first that is finished and does not
+reuse the key is processed or withheld, and each later one is a version, which is only archived. Sidecars
+never count toward completeness.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 from polaris_relay.ledger.ingest.pairing import Assignment, assign_files, select_keyed_reference
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.file_origin import FileOrigin, WithheldReason, is_other_exposure
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason, is_other_exposure, is_unfinished
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Exposure, FileEntry, ReferenceManifest
+from polaris_relay.model.pixel_sample import decode_sample
 
 
 def get_label(file: FileKey | DeclaredFile, exposure: Exposure) -> str:
@@ -50,7 +51,7 @@ def _is_marked_by_comparison(origin: FileOrigin, first: FileEntry) -> bool:
 
     A watcher marks every file of its image, and the mark of a file without an origin has no `data_digest`.
     """
-    is_marked = origin.withheld is WithheldReason.KEY_REUSED
+    is_marked = origin.withheld is WithheldReason.KEY_REUSED and not origin.is_ambiguous
     return is_marked and bool(origin.data_digest) and not _get_withheld_reason(first.origin)
 
 
@@ -73,8 +74,57 @@ def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
             yield replace(entry, detector=None, reference=None, origin=origin, archived_detector=detector)
         else:
             yield entry
-        if _get_withheld_reason(origin) is not WithheldReason.KEY_REUSED:
+        if _get_withheld_reason(origin) not in (WithheldReason.KEY_REUSED, WithheldReason.UNFINISHED):
             processed.add(detector)
+
+
+def _mark_ambiguous(origin: FileOrigin) -> FileOrigin:
+    return origin if origin.withheld else replace(_mark_key_reused(origin), is_ambiguous=True)
+
+
+def _has_equal_pixels(origin: FileOrigin, other: FileOrigin) -> bool:
+    if origin.data_digest == other.data_digest or origin.sample == other.sample != b"":
+        return True
+    sample, other_sample = decode_sample(origin.sample), decode_sample(other.sample)
+    return bool(sample and other_sample and sample.is_other_encoding(other_sample))
+
+
+def map_original_labels(assignments: Mapping[str, Assignment]) -> dict[str, str]:
+    """Return the first declared file of each detector that is not unfinished."""
+    items = reversed(list(assignments.items()))
+    return {item.detector: label for label, item in items if item.detector and not is_unfinished(item.origin)}
+
+
+def withhold_substitute(entry: FileEntry, original: Assignment) -> FileEntry:
+    """`entry` has arrived and `original` has not. With other pixels, it leaves the slot open."""
+    origin, first = entry.origin, original.origin
+    if origin is None or first is None or first.withheld or _contradicts(origin, first):
+        return entry
+    return entry if _has_equal_pixels(origin, first) else replace(entry, origin=_mark_ambiguous(origin))
+
+
+def withhold_late_detectors(
+    assignments: dict[str, Assignment], earlier: Mapping[str, Assignment], deadline_s: float
+) -> dict[str, Assignment]:
+    """Withhold each new, undated detector that appeared over `deadline_s` after the image's first file.
+
+    Nothing tells it from a file of a later exposure with the same key.
+    """
+    first: FileOrigin | None = None
+    detectors, result = set[str](), dict(assignments)
+    for label, item in assignments.items():
+        if item.detector is None or (origin := item.origin) is None:
+            continue
+        first = first or origin
+        is_dated = origin.header_time_s is not None and first.header_time_s is not None
+        delay_s = (
+            origin.readout_time - first.readout_time if origin.readout_time and first.readout_time else 0
+        )
+        if is_dated or delay_s <= deadline_s or (label in earlier and not origin.withheld):
+            detectors.add(item.detector)
+        elif label not in earlier and item.detector not in detectors:
+            result[label] = replace(item, origin=_mark_ambiguous(origin))
+    return result
 
 
 def select_versions(assignments: dict[str, Assignment]) -> dict[str, str]:

@@ -97,6 +97,17 @@ class Submission(msgspec.Struct):
         ]
         if not self.is_keyed:
             return tuple(sorted(entries, key=lambda entry: entry.file))
+        if len(self.files) < len(self.assignments):
+            labels = keyed_files.map_original_labels(self.assignments).items()
+            owed = {
+                detector: self.assignments[label] for detector, label in labels if label not in self.files
+            }
+            entries = [
+                keyed_files.withhold_substitute(entry, owed[entry.detector])
+                if entry.detector in owed
+                else entry
+                for entry in entries
+            ]
         classified = keyed_files.classify_entries([*contents.entries.values(), *entries])
         return tuple(classified)[len(contents.entries) :]
 
@@ -128,10 +139,10 @@ class Submission(msgspec.Struct):
         """Whether a detector's unsealed file has arrived before its first declared one."""
         if not self.is_keyed or len(self.files) == len(self.assignments):
             return False
-        first_labels = {item.detector: label for label, item in reversed(self.assignments.items())}
+        first_labels = keyed_files.map_original_labels(self.assignments)
         arrived = {self.assignments[label].detector for label in self.files}
         sealed = {self.assignments[label].detector for label in self.files if label in contents.entries}
-        return any(first_labels[detector] not in self.files for detector in arrived - sealed if detector)
+        return any(first_labels[item] not in self.files for item in first_labels.keys() & (arrived - sealed))
 
     def list_awaited_names(self, contents: ObjectContents) -> set[str]:
         """Return the files that the next manifest waits for."""

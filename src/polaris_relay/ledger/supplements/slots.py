@@ -30,6 +30,7 @@ from polaris_relay.model.file_origin import (
     FileOrigin,
     WithheldReason,
     is_other_exposure,
+    is_unfinished,
 )
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, ReferenceManifest, SupplementaryManifest
@@ -147,8 +148,14 @@ class SlotCoverage:
         stored = {
             e.file: e for e in entries if e.file not in self._results and (e.detector or e.archived_detector)
         }
-        for entry in (*unpublished.values(), *stored.values()):
+        unfinished = {file: entry for file, entry in stored.items() if is_unfinished(entry.origin)}
+        for entry in (*unpublished.values(), *(e for e in stored.values() if e.file not in unfinished)):
             self._add_file(_pair_alone(name_entry(entry), reference))
+        # A release gives a detector without any other file its newest unfinished one.
+        for entry in (e for e in reversed(unfinished.values()) if not self._is_withheld(e)):
+            paired = _pair_alone(name_entry(entry), reference)
+            if all(slot.is_reused for slot in self._list_peers(paired)):
+                self._add_file(paired)
 
     def _add_batches(
         self, batches: Iterable[CommittedBatch], superseded_ids: Collection[str]

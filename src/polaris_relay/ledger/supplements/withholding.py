@@ -62,7 +62,10 @@ def correct_sealed_entries(
 def list_withheld_files(
     manifests: list[Manifest], *, includes_dismissed: bool = False
 ) -> dict[FileKey, WithheldReason]:
-    """A file with the pixels of one that is processed has only an edited header, and is not listed."""
+    """A file with the pixels of one that is processed has only an edited header, and is not listed.
+
+    Nor is an unfinished file whose detector has a finished one.
+    """
     rulings = MergedRulings(manifests)
     science = (
         e
@@ -77,12 +80,18 @@ def list_withheld_files(
         for entry, reason in reasons.items()
         if entry.origin and entry.detector and not reason
     } - {b""}
+    finished = {
+        entry.detector or entry.archived_detector
+        for entry, reason in reasons.items()
+        if reason not in (WithheldReason.UNFINISHED, WithheldReason.KEY_REUSED)
+    }
     ended = rulings.released if includes_dismissed else rulings.released | rulings.dismissed
     return {
         entry.file: reason
         for entry, reason in reasons.items()
         if reason
         and entry.file.digest not in ended
+        and not (reason is WithheldReason.UNFINISHED and entry.archived_detector in finished)
         and not (entry.origin and entry.origin.data_digest in digests)
     }
 
