@@ -9,6 +9,7 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.event_queue import EventClass
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.protocol.custody_messages import ManifestDelivery
 from polaris_relay.protocol.publication_messages import (
     AcceptReply,
     AcceptRequest,
@@ -216,6 +217,26 @@ def test_overloaded_ledgers_lose_power_between_the_syncs_of_registers_and_batche
         cluster.camera.submit_until_finished(submission)
     cluster.wait_for_convergence()
     assert any(lost_counts) and len(cluster.checker.published) == len(cluster.camera.submissions[1:])
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_backlog_of_new_images_delays_only_the_takeover_of_a_seal(is_paused):
+    """The siblings' queues hold the manifest. The declaring ledger seals, also if it was paused."""
+    cluster = create_small_cluster({"summit": 3})
+    cluster.scheduler.advance_clock(5.0)
+    for ledger in cluster.camera.ledgers:
+        ledger.machine.context.lags.intake_lag_s = 100.0
+        cluster.network.add_filter(ManifestDelivery, destination=ledger.name)
+    summit, submission = cluster.ledgers[SUMMIT], cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    cluster.camera.submit_once(submission, summit)
+    cluster.scheduler.advance_clock(0.05)
+    if is_paused:
+        summit.pause_process()
+        cluster.scheduler.advance_clock(1.0)
+        summit.resume_process()
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=10.0)
+    cluster.scheduler.advance_clock(20.0)
+    assert len(cluster.ledgers[BASE].machine.manifests.list_sequences(submission.key)) == 1
 
 
 def assert_gateways_know_age(cluster):

@@ -84,7 +84,8 @@ class Sealer:
     def seal_due_objects(self, now: float) -> list[Manifest]:
         """Return the new manifests. Call this in every step."""
         # A ledger without an open object may sleep for a period.
-        if now > self._step_time + TAKEOVER_DELAY_S + self._context.period_s * self._was_idle:
+        step_end_time = self._step_time + 2 * self._context.lags.step_s  # A slow ledger is not paused.
+        if now > step_end_time + TAKEOVER_DELAY_S + self._context.period_s * self._was_idle:
             self._resume_time = now
         was_paused = now > self._step_time + STALL_TIMEOUT_S
         self._step_time, self._was_idle = now, not self._open_objects.objects
@@ -224,7 +225,8 @@ class Sealer:
             turn_count += _CATCH_UP_TURN_COUNT
         # Replicas that disagree on which others respond can count the same turn. Their ranks never agree.
         offset_s = _RANK_OFFSET_S * ranking.index(node_name) if turn_count else 0.0
-        offset_s += self._context.lags.intake_lag_s if turn_count else 0.0  # The manifest may be queued.
+        if ledgers[0] != node_name:  # That replica's manifest may be in the queue.
+            offset_s += self._context.lags.intake_lag_s
         delay_s = self._takeover_delay.get_timeout_s(TAKEOVER_DELAY_S, self._step_time)
         return due_time + (delay_s + self._context.lags.reply_lag_s) * turn_count + offset_s
 
