@@ -62,9 +62,18 @@ def list_served_routes():
         ]
         for call, handler in calls:
             names = vars(importlib.import_module(f"polaris_relay.{path.parent.name}.{path.stem}"))
-            template = eval(ast.unparse(call.args[0]), names | {"objects_path": "/v1/objects/{kind}"})
+            if (expression := ast.unparse(call.args[0])) == "path":  # One function registers several routes.
+                templates = [value for name, value in names.items() if name.endswith("_PATH")]
+                assert templates, f"cannot find the paths of {handler} in {path}"
+            else:
+                templates = [eval(expression, names | {"objects_path": "/v1/objects/{kind}"})]
             method = call.func.attr.removeprefix("add_").upper()
-            yield POLICIES[path.parent.name, handler], method, re.sub(r"\{(\w+):[^}]*\}", r"{\1}", template)
+            for template in templates:
+                yield (
+                    POLICIES[path.parent.name, handler],
+                    method,
+                    re.sub(r"\{(\w+):[^}]*\}", r"{\1}", template),
+                )
 
 
 def test_scan_finds_each_form_of_registration():
