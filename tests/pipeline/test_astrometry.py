@@ -36,7 +36,8 @@ SIP = {"CTYPE1": "RA---TAN-SIP", "CTYPE2": "DEC--TAN-SIP", "A_ORDER": 2, "B_ORDE
         {"EQUINOX": 1950.0},
         {"CTYPE1": "DEC--TAN", "CTYPE2": "RA---TAN", "CRVAL1": 20.0},
         {"CTYPE1": "GLON-CAR", "CTYPE2": "GLAT-CAR"},
-        {"CTYPE1": "RA---TPV", "CTYPE2": "DEC--TPV", "PV1_1": 1.01, "PV2_1": 1.0, "PV1_4": 0.5},
+        {"CTYPE1": "RA---TPV", "CTYPE2": "DEC--TPV", "PV1_1": 1.01, "PV2_1": 1.0, "PV1_4": 0.5}
+        | {"CD1_1": -2e-4, "CD2_2": 2e-4},
         SIP,
     ],
     ids=str,

@@ -27,6 +27,11 @@ def compute_error_arcsec(file, hdu, expected: SkyCoord) -> float:
 
 
 def project_with_astropy(cards: dict) -> SkyCoord:
+    if cards["CTYPE1"].endswith("TPV") and "CDELT1" in cards:  # astropy applies the polynomial before CDELTi.
+        linear = {name: value for name, value in cards.items() if name.startswith(("CDELT", "PC", "CROTA"))}
+        matrix = WCS(create_header(AXES | linear)).pixel_scale_matrix
+        cards = {name: value for name, value in cards.items() if name not in linear}
+        cards |= {f"CD{i + 1}_{j + 1}": value for (i, j), value in np.ndenumerate(matrix)}
     transform = WCS(create_header(cards))
     if cards["CTYPE1"].startswith("ELON"):  # astropy has no frame for ecliptic axes.
         world, equinox = transform.all_pix2world(POSITIONS, 0), f"J{cards.get('EQUINOX', 2000)}"
@@ -196,3 +201,14 @@ def test_text_card_that_is_repeated_with_another_value_is_refused(cards):
 def test_indexes_with_leading_zeros_agree_with_astropy(cards):
     file, hdu = open_image(AXES | POINT | cards)
     assert compute_error_arcsec(file, hdu, project_with_astropy(AXES | POINT | cards)) < 1e-4
+
+
+@pytest.mark.parametrize("axes", [TPV_AXES, AXES])
+@pytest.mark.parametrize(
+    "rotation", [{"CROTA2": 30.0}, {"PC1_1": 0.75**0.5, "PC1_2": 0.6, "PC2_1": -5 / 12, "PC2_2": 0.75**0.5}]
+)
+def test_polynomial_applies_after_cdelt(axes, rotation):
+    common = POINT | FIRST_ORDER_PV | {"PV1_7": 0.05}
+    matrix = {"CD1_1": -5e-5 * 0.75**0.5, "CD1_2": -3e-5, "CD2_1": -2.5e-5, "CD2_2": 6e-5 * 0.75**0.5}
+    image = open_image(axes | common | {"CDELT1": -5e-5, "CDELT2": 6e-5} | rotation)
+    assert compute_error_arcsec(*image, project_with_astropy(TPV_AXES | common | matrix)) < 1e-4

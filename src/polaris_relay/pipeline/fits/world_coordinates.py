@@ -183,6 +183,18 @@ def _check_polynomial(header: Header, cards: dict[str, CardValue]) -> None:
         raise CardError(f"{', '.join(map(header.describe_card, keywords))} give TPV no pixel scale")
 
 
+def _convert_to_cd_matrix(header: Header, cards: dict[str, CardValue]) -> dict[str, CardValue]:
+    """Replace CDELTi with PCi_j or CROTA2 by CDi_j. wcslib would apply a TPV polynomial before CDELTi."""
+    linear = {name: value for name, value in cards.items() if name.startswith(("CD", "PC", "CROTA"))}
+    axes = {name: str(cards[name])[:5] + "TAN" for name in ("CTYPE1", "CTYPE2")}
+    parameters = wcs.Wcsprm("".join(map(format_card, linear | axes, (linear | axes).values())).encode())
+    matrix = parameters.get_cdelt()[:, None] * parameters.get_pc()
+    if not {"CUNIT1", "CUNIT2"} & cards.keys():
+        _check_parameters(parameters, header, cards)
+    others = {name: value for name, value in cards.items() if name not in linear}
+    return others | {f"CD{i + 1}_{j + 1}": float(value) for (i, j), value in np.ndenumerate(matrix)}
+
+
 def _check_parameters(parameters: Any, header: Header, cards: dict[str, CardValue]) -> None:
     """Raises CardError unless the astropy.wcs.Wcsprm `parameters` have one plausible scale."""
     matrix = parameters.get_cdelt()[:, None] * parameters.get_pc()
@@ -226,8 +238,9 @@ def read_celestial_wcs(header: Header, open_hdus: Callable[[], Any]) -> Celestia
     if not units and abs(float(cards[f"CRVAL{2 - longitude_axis}"])) > 90:
         raise CardError(f"{header.describe_card(f'CRVAL{2 - longitude_axis}')} is not a latitude")
     cards |= {"CTYPE1": types[0], "CTYPE2": types[1], **units}
-    text = "".join([*map(format_card, cards, cards.values()), *verbatim_cards])
     try:
+        written = _convert_to_cd_matrix(header, cards) if types[0][5:] == "TPV" else cards
+        text = "".join([*map(format_card, written, written.values()), *verbatim_cards])
         if is_linear and not units and types[0][5:] == "TAN":
             # This is ten times faster than astropy.wcs.WCS, whose repairs such a header does not need.
             parameters = wcs.Wcsprm(text.encode("ascii"))
