@@ -33,7 +33,7 @@ def test_cutouts_are_centered_and_the_difference_shows_only_the_change(tmp_path)
     (cutouts,) = request_cutouts(tmp_path, (0, 45.2, 49.9)).cutouts
     science, header = fits.getdata(io.BytesIO(cutouts.science), header=True)
     assert np.array_equal(science, SCIENCE[13:88, 8:83].astype(np.float32))
-    expected = WCS(fits.Header(TANGENT_WCS)).pixel_to_world(8, 13)
+    expected = WCS(fits.Header(TANGENT_WCS)).pixel_to_world(8 - 0.7, 13 + 0.4)
     assert WCS(header).pixel_to_world(0, 0).separation(expected).arcsec < 0.001
     residual = fits.getdata(io.BytesIO(cutouts.difference)) - render_gaussians(75, (37, 37, 2e4), 1.9)
     assert np.abs(residual).max() < 0.01 * science.max()
@@ -58,7 +58,7 @@ def test_png_has_y_pointing_up(fill_value, expected):
     assert (image.shape, image[4, 1], image[0, 0]) == ((5, 6), 255, expected)
 
 
-@pytest.mark.parametrize("science_cards", [{}, TANGENT_WCS | {"CRVAL2": -30.01}])
+@pytest.mark.parametrize("science_cards", [{}, *(TANGENT_WCS | {"CRVAL2": dec} for dec in (-30.01, -30.001))])
 def test_cutout_has_the_references_wcs_if_the_science_wcs_is_absent_or_wrong(tmp_path, science_cards):
     paths = write_pair(tmp_path, SCIENCE, REFERENCE, TANGENT_WCS)
     fits.writeto(paths[0], SCIENCE, fits.Header(science_cards), overwrite=True)

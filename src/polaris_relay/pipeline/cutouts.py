@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-import erfa
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,14 +10,9 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.builtin import StampCutter
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS, encode_cutout
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
-from polaris_relay.pipeline.fits.calibration import (
-    MAX_WCS_DISAGREEMENT_ARCSECONDS,
-    compute_separations_arcseconds,
-)
 from polaris_relay.pipeline.inputs import FilePair
 
 _RADIUS = CUTOUT_SIDE_PIXELS // 2
-_MAX_EDGE_ERROR_PIXELS = 0.5
 
 
 def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
@@ -35,16 +29,6 @@ def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
     return cards
 
 
-def _measure_edge_errors_pixels(
-    worlds: NDArray[np.float64], expected_worlds: NDArray[np.float64]
-) -> NDArray[np.float64]:
-    """Return how far the rotation, parity and scale of each of `worlds` displace the edge of its cutout."""
-    directions = erfa.s2c(*np.moveaxis(np.radians([worlds, expected_worlds]), -1, 0))
-    steps, expected_steps = directions[:, :, 1:] - directions[:, :, :1]
-    errors = np.linalg.norm(steps - expected_steps, axis=-1) / np.linalg.norm(expected_steps, axis=-1)
-    return np.asarray(_RADIUS * errors.max(axis=1))
-
-
 def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.float64]) -> list[Cutouts]:
     science, reference = files.read_numbered_images(extension_index)
     height, width = science.pixels.shape
@@ -57,11 +41,9 @@ def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.fl
     worlds, registered_worlds = (
         item.compute_sky_positions(points).reshape(-1, 3, 2) for item in (science, cutter)
     )
-    # The science WCS is kept unless it is absent or contradicts the alerts, which use the reference's.
-    separations = compute_separations_arcseconds(worlds[:, 0], registered_worlds[:, 0])
-    is_replaced = np.isnan(worlds[:, 0, 0]) | (separations > MAX_WCS_DISAGREEMENT_ARCSECONDS)
-    is_replaced |= _measure_edge_errors_pixels(worlds, registered_worlds) > _MAX_EDGE_ERROR_PIXELS
-    worlds[is_replaced] = registered_worlds[is_replaced]
+    # Like the alerts, a cutout has the reference's WCS if stars confirm the registration.
+    is_registered = np.isfinite(registered_worlds).all(axis=(1, 2))
+    worlds[is_registered] = registered_worlds[is_registered]
     cutouts = []
     all_stamps = cutter.cut_stamps(centers, CUTOUT_SIDE_PIXELS)
     for (x, y), world, stamps in zip(centers.astype(int).tolist(), worlds, all_stamps, strict=True):

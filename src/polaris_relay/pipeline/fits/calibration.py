@@ -16,7 +16,7 @@ Column = NDArray[np.float64]
 FileImage = tuple[FitsFile, Hdu]
 
 _MAX_ZERO_POINT_DISAGREEMENT = 0.1
-MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
+_MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
 _AB_MAGNITUDE_OF_NANOJANSKY = 31.4
 _MAGNITUDE_PER_RELATIVE_FLUX = 2.5 / math.log(10)
 
@@ -49,7 +49,7 @@ def _describe_pointing_error(science: FileImage, positions: Coordinates, world: 
     except CardError:
         return None
     arcseconds = np.fmax.reduce(compute_separations_arcseconds(declared, world))
-    if not arcseconds > MAX_WCS_DISAGREEMENT_ARCSECONDS:
+    if not arcseconds > _MAX_WCS_DISAGREEMENT_ARCSECONDS:
         return None
     return (
         f"the WCS of the science image and of the reference disagree by {arcseconds:.1f} arcseconds; "
