@@ -64,7 +64,7 @@ def _measure_changes(
     reliability = rate_peaks(difference, match, changes.x, changes.y, changes.scores)
     fluxes, errors, is_uncertain, profile = measure_fluxes(difference, stars, changes, is_whole, reliability)
     flux_per_score = 2 * math.pi * difference.point_sigma**2 * profile.wing_factor * profile.width
-    distances, heights = find_reference_sources(difference, model, x, y)
+    distances, heights = find_reference_sources(difference, match, model, x, y)
     flags = AlertFlag.NEAR_MASK.value * ~is_whole + AlertFlag.PSF_UNCERTAIN.value * is_uncertain
     # A match of hot pixels, as among stars that are too defocused to measure, says nothing of a point source.
     is_resolved = profile.is_confirmed or match.psf_variance.max() >= MIN_RESOLVED_VARIANCE

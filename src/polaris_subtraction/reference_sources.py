@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.difference import Difference
+from polaris_subtraction.gaussian_filter import GaussianFilter
+from polaris_subtraction.matching import Match
 from polaris_subtraction.peaks import locate_peak
 from polaris_subtraction.samples import get_window
 from polaris_subtraction.saturation import Column
@@ -18,6 +20,12 @@ _SEARCH_RADIUS_PIXELS = 30
 _SCAN_PIXELS = 64
 """At least the width of a search window."""
 _MIN_SNR = 5.0
+_NOISE_RADIUS_PIXELS = 96
+_MIN_FILTER_VARIANCE = 1.0
+_MAX_FILTER_RATIO = 2.0
+"""A filter of this multiple of a point source's variance loses 6% of its signal-to-noise ratio."""
+_MIN_SEPARATION_PIXELS = 1.0
+"""Peaks whose distances differ by less are taken for one source."""
 _MIN_NOISE_SHARE = 1e-4
 """Applies to a reference without noise. That of a deep reference is nearly as low under thick cloud."""
 
@@ -77,14 +85,59 @@ def _search_windows(
     return results
 
 
-def find_reference_sources(difference: Difference, model: VarianceModel, x: Column, y: Column) -> Column:
-    """Return two rows: the distance to the nearest peak of the template, and its height. NaN without one.
+def _search_sharp_reference(
+    difference: Difference, match: Match, x: Column, y: Column, noise: float, variance_per_level: float
+) -> Column | None:
+    """Search the reference through its own matched filter, unless the template's filter is close to that.
 
-    The height of a saturated source is NaN too.
+    The arguments and the results are those of `_search_windows` for the template.
+    """
+    point_variance = difference.point_variance - difference.filter_variance - match.excess_variance
+    variance = np.maximum(point_variance, _MIN_FILTER_VARIANCE)
+    ratio = float(difference.filter_variances[1] / np.sqrt(variance.prod()))
+    if ratio < _MAX_FILTER_RATIO or x.size == 0:
+        return None
+    sigma = float(np.prod(variance + np.maximum(point_variance, 0)) ** 0.25)
+    own_filter = GaussianFilter(variance, match.offset - np.rint(match.offset), match.flux_scale)
+    # The residuals of bright stars raise the noise of the score, and a coadd's pixels are correlated.
+    height, width = difference.reference.shape
+    sample = own_filter.apply(get_window(difference.reference, width / 2, height / 2, _NOISE_RADIUS_PIXELS))
+    low, median = np.percentile(sample[::3, ::3], (16, 50))
+    white_noise = difference.expected_noise * math.sqrt(max(difference.noise_shares[1], _MIN_NOISE_SHARE))
+    lowest = math.hypot(white_noise, difference.step_score * math.sqrt(ratio)) * math.sqrt(ratio)
+    noise = max(min(median - low, noise * math.sqrt(ratio)), lowest)
+    limits = round(3.5 * sigma), float(noise), variance_per_level * ratio
+    radius = _SEARCH_RADIUS_PIXELS + 2 * limits[0]
+    if x.size * (2 * radius) ** 2 > difference.reference.size:
+        results = _search_windows(own_filter.apply(difference.reference), x, y, *limits)
+    else:
+        results = np.empty((4, x.size))
+        for index in range(x.size):
+            left, top = (max(round(axis[index]) - radius, 0) for axis in (x, y))
+            window = own_filter.apply(get_window(difference.reference, x[index], y[index], radius))
+            found = _search_windows(window, x[[index]] - left, y[[index]] - top, *limits)
+            results[:, index] = found[:, 0] + (0, 0, left, top)
+    results[1] *= (sigma / difference.point_sigma) ** 2
+    return results
+
+
+def find_reference_sources(
+    difference: Difference, match: Match, model: VarianceModel, x: Column, y: Column
+) -> Column:
+    """Return two rows: the distance to the reference's nearest peak, and its height in the template.
+
+    Both are NaN without a peak. The height of a saturated source is NaN too.
     """
     noise = model.sky_noise.min() * math.sqrt(max(difference.noise_shares[1], _MIN_NOISE_SHARE))
     noise, reach = math.hypot(noise, difference.step_score), round(3.5 * difference.point_sigma)
-    results = _search_windows(difference.template, x, y, reach, noise, model.variance_per_score[1])
+    variance_per_level = model.variance_per_score[1]
+    results = _search_windows(difference.template, x, y, reach, noise, variance_per_level)
+    # The template shows a faint galaxy better, and the sharp reference a faint or blended star.
+    rows = np.flatnonzero(~(results[0] < _MIN_SEPARATION_PIXELS))
+    sharp = _search_sharp_reference(difference, match, x[rows], y[rows], noise, variance_per_level)
+    if sharp is not None:
+        is_nearer = sharp[0] < np.nan_to_num(results[0, rows], nan=math.inf) - _MIN_SEPARATION_PIXELS
+        results[:, rows[is_nearer]] = sharp[:, is_nearer]
     found = np.flatnonzero(np.isfinite(results[0]))
     peak_x, peak_y = (results[2 + axis, found] + difference.reference_origin[axis] for axis in (0, 1))
     is_saturated = difference.saturated[1].flag_nearby(peak_x, peak_y, math.ceil(difference.point_sigma))

@@ -316,3 +316,17 @@ def test_limiting_magnitude_is_that_of_a_typical_position(tmp_path, member_count
         pytest.fail("fewer than 20 of the 25 changes were detected")
     (footprint,) = list_footprints(batch.results)
     assert footprint.limiting_magnitude > compute_magnitude(flux)
+
+
+@pytest.mark.parametrize("flare_count", [2, 30])
+@pytest.mark.parametrize("fwhm", [3.2, 9.0])
+def test_reference_distance_does_not_depend_on_the_science_seeing(tmp_path, fwhm, flare_count):
+    rng = np.random.default_rng(0)
+    faint = [(50.3 + 56 * x, 50 + 70 * y, 600) for x in range(6) for y in range(5)][:flare_count]
+    stars = [s for s in draw_stars(rng, 80, 3e4) if all(math.dist(s[:2], f[:2]) > 20 for f in faint)]
+    science = add_noise(rng, render_sources(stars + [(x, y, 1e5) for x, y, _ in faint], fwhm))
+    batch = process_pair(tmp_path, science, observe_sources(rng, stars + faint, 4))
+    for star in faint:
+        alert = find_alert(batch, star)
+        assert alert.reference_distance < 1.5 * ARCSECONDS_PER_PIXEL
+        assert alert.reference_magnitude == pytest.approx(compute_magnitude(star[2]), abs=0.6)
