@@ -117,8 +117,8 @@ def report_kind(kind, results, is_small_sample):
         deviation, low, high = estimate_interval(
             lambda count, total, square: np.sqrt(square / count - (total / count) ** 2), counts, sums, squares
         )
-        mean = sum(sums) / count
-        print(f"  pull, {label}: {deviation:.2f} ({low:.2f} to {high:.2f}), mean {mean:.2f}, of {count:.0f}")
+        moments = f"mean {sum(sums) / count:.2f}, rms {math.sqrt(sum(squares) / count):.2f}"
+        print(f"  pull, {label}: {deviation:.2f} ({low:.2f} to {high:.2f}), {moments}, of {count:.0f}")
         low, high = (low, high) if is_small_sample else (deviation, deviation)
         return high >= PULL_LIMITS[0] and low <= PULL_LIMITS[1]
 

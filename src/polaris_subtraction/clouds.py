@@ -14,6 +14,9 @@ from polaris_subtraction.samples import measure_surroundings
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.surfaces import Points
 
+CloudedStars = tuple[Points, Column]
+"""The science points of bright stars, and their transparencies, which are 1 outside a cloud."""
+
 _MAX_FADED_RATIO = 0.8
 """A star has faded if it has less than this share of its expected flux."""
 _MIN_FADED_COUNT = 2
@@ -56,8 +59,18 @@ def _find_nearest(points: Points, targets: Points, count: int) -> NDArray[np.int
     return np.argpartition(np.abs(targets[..., None] - points), count - 1)[..., :count]
 
 
-def _find_clouded_stars(difference: Difference) -> tuple[Points, Column] | None:
-    """Return the points and the transparencies of the stars, or None if no adjacent stars have faded."""
+def find_clouded_stars(detections: Detections, difference: Difference, match: Match) -> CloudedStars | None:
+    """Return None if no adjacent stars have faded.
+
+    The image is scanned only if several stars have alerts for fading, so a clear image costs nothing.
+    """
+    if detections.reference_flux is None:  # They are another pipeline's.
+        may_be_clouded = match.is_measured
+    else:
+        is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
+        may_be_clouded = bool(np.count_nonzero(is_faded) >= _MIN_FADED_COUNT)
+    if not may_be_clouded:
+        return None
     points, ratios = _measure_flux_ratios(difference)
     if len(points) <= _NEIGHBOR_COUNT:
         return None
@@ -68,19 +81,15 @@ def _find_clouded_stars(difference: Difference) -> tuple[Points, Column] | None:
     return (points, np.where(is_clouded, ratios, 1)) if is_clouded.any() else None
 
 
-def map_transparency(
-    detections: Detections, difference: Difference, match: Match, shape: tuple[int, ...], sample_count: int
-) -> Column | None:
-    """Return the flux scale over the typical one on a grid of `sample_count` squared, or None if uniform.
+def estimate_transparencies(stars: CloudedStars, targets: Points) -> Column:
+    points, ratios = stars
+    return np.asarray(ratios[_find_nearest(points, targets, _NEIGHBOR_COUNT)].min(axis=-1))
 
-    The image is scanned only if several stars have alerts for fading, so a clear image costs nothing.
-    """
-    if detections.reference_flux is None:  # They are another pipeline's.
-        may_be_clouded = match.is_measured
-    else:
-        is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
-        may_be_clouded = bool(np.count_nonzero(is_faded) >= _MIN_FADED_COUNT)
-    stars = _find_clouded_stars(difference) if may_be_clouded else None
+
+def map_transparency(
+    stars: CloudedStars | None, match: Match, shape: tuple[int, ...], sample_count: int
+) -> Column | None:
+    """Return the flux scale over the typical one on a grid of `sample_count` squared, or None if uniform."""
     if not (stars or match.flux_variation):
         return None
     y, x = ((np.arange(sample_count) + 0.5) * length / sample_count for length in shape)
@@ -88,6 +97,5 @@ def map_transparency(
     if match.flux_variation:
         values *= match.flux_variation(targets.ravel()).reshape(values.shape)
     if stars:
-        points, ratios = stars
-        values *= ratios[_find_nearest(points, targets, _NEIGHBOR_COUNT)].min(axis=-1)
+        values *= estimate_transparencies(stars, targets)
     return values

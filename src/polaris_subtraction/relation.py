@@ -19,6 +19,9 @@ from polaris_subtraction.sensitivity import add_searched_area
 from polaris_subtraction.stars import get_points, get_positions
 from polaris_subtraction.surfaces import Points, Shape
 
+_LATTICE_SIDE = 5
+"""Of `Detections.reference_lattice`."""
+
 
 class Relation(NamedTuple):
     detections: Detections
@@ -46,8 +49,13 @@ def relate_to_reference(detections: Detections, match: Match, shape: Shape, scal
     flux_scales = scale * (match.flux_variation(points) if match.flux_variation else np.ones(len(points)))
     corners = np.array([0, shape[1], shape[1] + 1j * shape[0], 1j * shape[0]]) - (0.5 + 0.5j)
     positions = locate_in_reference(match, get_positions(np.append(corners, points)))
+    lattice = None
+    if match.resampling_transform:
+        y, x = (np.linspace(0, length, _LATTICE_SIDE) - 0.5 for length in shape)
+        lattice = locate_in_reference(match, get_positions((x + 1j * y[:, None]).ravel()))
     return replace(
         detections,
+        reference_lattice=lattice,
         reference_x=positions[4:, 0],
         reference_y=positions[4:, 1],
         reference_corners=positions[:4],

@@ -12,6 +12,8 @@ from polaris_subtraction.background import SkyLevel
 
 Column = NDArray[np.float64]
 
+_SCAN_PIXELS = 128
+
 
 @compile_loop
 def is_plateau(pixels: Pixels, x: int, y: int, min_count: int) -> bool:
@@ -34,14 +36,16 @@ def _list_pixels(
     for index in range(x.size):
         left, top = max(round(x[index]) - radius, 0), max(round(y[index]) - radius, 0)
         for row in range(top, min(round(y[index]) + radius + 1, height)):
-            right, has_bright = min(round(x[index]) + radius + 1, width), False
-            for column in range(left, right):  # No branch, so that the compiler vectorizes it.
-                has_bright |= pixels[np.uint64(row), np.uint64(column)] >= limit
-            for column in range(left, right if has_bright else 0):
-                if limit <= pixels[row, column] < math.inf and (
-                    pixels[row, column] >= saturation or is_plateau(pixels, column, row, min_count)
-                ):
-                    indexes.append(row * width + column)
+            right = min(round(x[index]) + radius + 1, width)
+            for start in range(left, right, _SCAN_PIXELS):
+                stop, has_bright = min(start + _SCAN_PIXELS, right), False
+                for column in range(start, stop):  # No branch, so that the compiler vectorizes it.
+                    has_bright |= pixels[np.uint64(row), np.uint64(column)] >= limit
+                for column in range(start, stop if has_bright else 0):
+                    if limit <= pixels[row, column] < math.inf and (
+                        pixels[row, column] >= saturation or is_plateau(pixels, column, row, min_count)
+                    ):
+                        indexes.append(row * width + column)
     return np.array(indexes, np.int64)
 
 
@@ -56,10 +60,15 @@ class SaturatedPixels:
         self._shape = image.pixels.shape
         self._recorded: NDArray[np.int64] | None = None
 
-    def record_pixels(self) -> None:
-        """Call this before the image is overwritten."""
+    def record_pixels(self) -> NDArray[np.int64]:
+        """Return the flat indexes of all saturated pixels. Call this before the image is overwritten."""
         if self._recorded is None:
             self._recorded = self._list_pixels(np.zeros(1), np.zeros(1), max(self._shape))
+        return self._recorded
+
+    def list_positions(self) -> NDArray[np.int64]:
+        """Return the rows x and y of all saturated pixels."""
+        return np.array(np.divmod(self.record_pixels(), self._shape[1])[::-1])
 
     def flag_nearby(self, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
         """Flag the positions within `radius` of a saturated pixel along both axes."""

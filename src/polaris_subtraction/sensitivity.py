@@ -6,15 +6,16 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from polaris_relay.plugin.interface import Detections, Image
+from polaris_relay.plugin.interface import AlertFlag, Detections, Image
 from polaris_subtraction.background import compute_median
-from polaris_subtraction.clouds import map_transparency
+from polaris_subtraction.clouds import estimate_transparencies, find_clouded_stars, map_transparency
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.edges import UNMEASURED_BORDER_PIXELS
 from polaris_subtraction.matching import Match
 from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.thresholds import SOURCE_SIGMA, Peaks, Settings
+from polaris_subtraction.unsearched_cells import map_unsearched_cells
 
 _PROBE_INDEXES = np.arange(144) + 0.5
 _PROBE_X, _PROBE_Y = _PROBE_INDEXES / len(_PROBE_INDEXES), _PROBE_INDEXES * (5**0.5 - 1) / 2 % 1
@@ -123,16 +124,26 @@ def _find_searched_box(difference: Difference) -> Column:
 def add_searched_area(
     detections: Detections, difference: Difference, match: Match, shape: tuple[int, ...]
 ) -> Detections:
-    """State where `limiting_flux` holds, and raise it to hold under the thinner parts of a cloud."""
-    limit, is_obscured = detections.limiting_flux, None
-    if (
-        transparencies := map_transparency(detections, difference, match, shape, _SAMPLES_PER_AXIS)
-    ) is not None:
+    """State where `limiting_flux` holds, and raise it to hold under the thinner parts of a cloud.
+
+    The detections under a cloud that the flux scale does not describe get a flag.
+    """
+    limit, is_obscured, flags = detections.limiting_flux, None, detections.flags
+    stars = find_clouded_stars(detections, difference, match)
+    if (transparencies := map_transparency(stars, match, shape, _SAMPLES_PER_AXIS)) is not None:
         is_obscured = transparencies < _MIN_TRANSPARENCY
         limit = limit and limit / float(transparencies[~is_obscured].min(initial=1))
-    boxes = _find_unsearched_boxes(difference, shape, is_obscured)
+    if stars:
+        points = np.asarray(detections.x) + 1j * np.asarray(detections.y)
+        is_clouded = estimate_transparencies(stars, points) < 1
+        flags = AlertFlag.SCALE_UNMEASURED.value * is_clouded | np.asarray(0 if flags is None else flags, int)
     return replace(
-        detections, limiting_flux=limit, unsearched_boxes=boxes, searched_box=_find_searched_box(difference)
+        detections,
+        flags=flags,
+        limiting_flux=limit,
+        unsearched_boxes=_find_unsearched_boxes(difference, shape, is_obscured),
+        searched_box=_find_searched_box(difference),
+        unsearched_mask=map_unsearched_cells(difference, shape),
     )
 
 

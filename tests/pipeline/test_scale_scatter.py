@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy import ndimage
 
+from polaris_relay.plugin.interface import AlertFlag
 from tests.pipeline.moffat_frames import GAIN, SIDE, add_noise, draw_stars, render_sources
 from tests.pipeline.test_variance_model import detect_in_pixels
 
@@ -47,9 +48,14 @@ def test_error_of_the_flux_scale_covers_patchy_cloud():
     assert 0.6 < np.sqrt(np.mean(np.square(pulls))) < 1.5
 
 
-def test_many_variable_stars_do_not_raise_the_threshold():
+@pytest.mark.parametrize("are_adjacent", [False, True])
+def test_many_variable_stars_do_not_raise_the_threshold(are_adjacent):
+    """Adjacent stars that have all faded give the pixels of a cloud."""
     rng = np.random.default_rng(0)
     stars = [(40 + 60 * column, 40 + 60 * row, 1e5) for row in range(6) for column in range(6)]
-    changes = [(x, y, -flux * rng.uniform(0.3, 0.8)) for x, y, flux in stars[:9]]
+    variables = (
+        stars[:9] if are_adjacent else [star for star in stars if star[0] % 120 == star[1] % 120 == 40]
+    )
+    changes = [(x, y, -flux * rng.uniform(0.3, 0.8)) for x, y, flux in variables]
     detections, _ = detect_with_scale(rng, stars, changes, 1.0)
-    assert list(detections.flags) == [0] * len(changes)
+    assert list(detections.flags) == [AlertFlag.SCALE_UNMEASURED * are_adjacent] * 9

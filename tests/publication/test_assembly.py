@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.batch import Column, CommittedBatch, DetectorStatus
+from polaris_relay.model.batch import Column, CommittedBatch, DetectorStatus, Footprint
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
 from polaris_relay.publication import assembly
@@ -137,3 +137,11 @@ def test_largest_manifest_and_largest_results_fit_in_one_message_with_every_aler
     assert all(
         item.columns or "extra fields are omitted" in item.problems[0].reason for item in batch.results
     )
+
+
+def test_retry_has_only_the_footprints_of_its_extensions():
+    """K980: the footprint of an extension whose alerts are dropped stated a limit at its sources."""
+    result = replace(
+        create_result("D0"), detections=b"", columns=(), footprints=(Footprint("A"), Footprint("B"))
+    )
+    assert assembly._select_extensions(result, ("B",)).footprints == (Footprint("B"),)

@@ -6,7 +6,7 @@ from astropy.wcs import WCS
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import Batch, DetectorStatus
-from tests.pipeline.frames import SIDE, TANGENT_WCS, observe_sources, process_files, write_pair
+from tests.pipeline.frames import SIDE, TANGENT_WCS, get_flags, observe_sources, process_files, write_pair
 from tests.search.test_light_curves import create_result, find_points
 
 HEADER = TANGENT_WCS | {"MAGZP": 31.4}
@@ -83,3 +83,10 @@ def test_exposure_without_a_time_does_not_reorder_the_others(tmp_path):
     batches = [Batch(image_id=f"image-{index}", results=(item,)) for index, item in enumerate(results)]
     points, _ = find_points(tmp_path, batches, 10, 20)
     assert list(filter(None, (point.midpoint_mjd_tai for point in points))) == [50_001, 50_002]
+
+
+@pytest.mark.parametrize("cloud", [(3.5, 45), (2, 45), (5, 25), (4, 80)])
+def test_stars_under_a_cloud_give_no_unflagged_alert(tmp_path, cloud):
+    stars = create_star_grid()
+    frames = observe_sources(apply_cloud(stars, *cloud), 1), observe_sources(stars, 2)
+    assert all(get_flags(process_files(*write_pair(tmp_path, *frames, HEADER))))

@@ -112,7 +112,7 @@ def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprin
             item.extension: item.status for item in result.problems if item.status is not DetectorStatus.OK
         }
         footprints = result.footprints or (Footprint(), *map(Footprint, filter(None, losses)))
-        for extension, corners, zero_point, flux, *limits in map(msgspec.structs.astuple, footprints):
+        for extension, corners, zero_point, flux, *limits, _, _ in map(msgspec.structs.astuple, footprints):
             magnitude = None if zero_point is None or flux is None else zero_point - 2.5 * math.log10(flux)
             status = losses.get(extension, result.status)
             entries.append(

@@ -86,6 +86,15 @@ Corners = tuple[tuple[float, float], ...]
 """ICRS (ra, dec) in degrees of an image's four outer corners, from pixel (0, 0) and first along x."""
 
 
+class CellMask(msgspec.Struct, frozen=True, array_like=True):
+    """Equal cells that cover an image."""
+
+    row_count: int
+    column_count: int
+    data: bytes
+    """One bit for each cell, row by row and from the most significant bit, compressed with zlib."""
+
+
 class Footprint(msgspec.Struct, frozen=True, array_like=True):
     """Where one image extension lies, and how deep it was searched. None is unknown."""
 
@@ -102,6 +111,10 @@ class Footprint(msgspec.Struct, frozen=True, array_like=True):
     """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
     searched_box: tuple[float, ...] | None = None
     """(x_min, y_min, x_max, y_max) without the unsearched margins, in fractions of the width and height."""
+    sky_lattice: Corners | None = None
+    """See `detector_maps`. None if `corners` locate each pixel within one pixel."""
+    unsearched_mask: CellMask | None = None
+    """The small parts in which `limiting_flux` does not hold."""
 
 
 class DetectorResult(msgspec.Struct, frozen=True, array_like=True):
@@ -155,6 +168,18 @@ class Batch(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def alert_count(self) -> int:
         return sum(result.alert_count for result in self.results)
+
+    def omit_absent_maps(self) -> object:
+        """Return the value to encode. Without maps its bytes are those of 0.7.0, as a restoration needs."""
+
+        def shorten_footprint(item: Footprint) -> object:
+            return item if item.sky_lattice or item.unsearched_mask else msgspec.structs.astuple(item)[:-2]
+
+        results = tuple(
+            msgspec.structs.replace(result, footprints=tuple(map(shorten_footprint, result.footprints)))
+            for result in self.results
+        )
+        return msgspec.structs.replace(self, results=results)
 
 
 class CommittedBatch(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.alert_flags import AlertFlag
+from polaris_relay.model.detector_maps import LATTICE_SIDE
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.extra_columns import Declaration, convert_extras
 from polaris_relay.plugin.interface import Detections
@@ -18,6 +19,7 @@ _IMAGE_SHAPES = {
     "typical_flux_scale": (),
     "typical_flux_scale_error": (),
     "reference_corners": (4, 2),
+    "reference_lattice": (LATTICE_SIDE**2, 2),
     "searched_box": (4,),
 }
 """The fields that describe the image, and are no columns."""
@@ -41,6 +43,7 @@ class ValidDetections(NamedTuple):
     columns: Columns
     """Also `snr` and the extra fields. The most significant row is first."""
     image_values: Columns
+    unsearched_mask: NDArray[np.bool_] | None = None
 
 
 def _convert_values(name: str, values: Any) -> NDArray[np.float64]:
@@ -101,12 +104,21 @@ def _convert_boxes(values: Any) -> NDArray[np.float64]:
     return boxes
 
 
+def _convert_mask(values: Any) -> NDArray[np.bool_] | None:
+    if values is not None and ((mask := np.asarray(values)).ndim != 2 or mask.dtype != np.bool_):
+        raise InvalidInputError(
+            f"the pipeline returned unsearched_mask of shape {mask.shape} and type {mask.dtype}: "
+            "expected two axes of booleans"
+        )
+    return None if values is None else mask
+
+
 def validate_detections(detections: Detections, declaration: Declaration) -> ValidDetections:
     """Raises InvalidInputError, which names the field."""
     values = {
         name: _convert_values(name, field)
         for name, field in vars(detections).items()
-        if field is not None and name not in ("warning", "extras", "unsearched_boxes")
+        if field is not None and name not in ("warning", "extras", "unsearched_boxes", "unsearched_mask")
     }
     columns = {name: column for name, column in values.items() if name not in _IMAGE_SHAPES}
     if any(column.shape != (columns["x"].size,) for column in columns.values()):
@@ -129,4 +141,5 @@ def validate_detections(detections: Detections, declaration: Declaration) -> Val
     image_values["unsearched_boxes"] = _convert_boxes(detections.unsearched_boxes)
     columns |= convert_extras(declaration, detections.extras, len(x))
     order = np.lexsort((flux_error, flux, x, y, -snr))
-    return ValidDetections({name: column[order] for name, column in columns.items()}, image_values)
+    columns = {name: column[order] for name, column in columns.items()}
+    return ValidDetections(columns, image_values, _convert_mask(detections.unsearched_mask))

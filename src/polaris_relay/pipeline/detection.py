@@ -19,6 +19,7 @@ from polaris_relay.model.batch import (
     Footprint,
     Problem,
 )
+from polaris_relay.model.detector_maps import encode_mask
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.builtin import register_reference
 from polaris_relay.pipeline.columns import Columns, ValidDetections, check_positions, validate_detections
@@ -27,7 +28,7 @@ from polaris_relay.pipeline.extra_columns import Declaration, list_row_fields, p
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.calibration import calibrate_sources, find_typical_zero_point
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
-from polaris_relay.pipeline.fits.footprints import SkyMapping, find_stated_corners
+from polaris_relay.pipeline.fits.footprints import SkyMapping, create_stated_footprint
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
 from polaris_relay.pipeline.masks import MaskDoubts
 from polaris_relay.pipeline.morphology import Mask
@@ -74,7 +75,7 @@ def _calibrate_detections(
     files: FilePair, index: int, detections: ValidDetections, rows: Rows
 ) -> tuple[tuple[str, ...], Footprint]:
     """Set the calibrated values of `rows`. Return the reasons for values that are NaN, and the footprint."""
-    images, (columns, image_values) = files.get_file_images(index), detections
+    images, (columns, image_values, unsearched_mask) = files.get_file_images(index), detections
     positions = np.column_stack([rows["x"], rows["y"]]).astype(np.float64)
     calibration = calibrate_sources(
         *images,
@@ -96,7 +97,7 @@ def _calibrate_detections(
     rows["referenceMagnitude"] = calibration.zero_point - 2.5 * np.log10(
         np.where(reference_flux > 0, reference_flux, np.nan)
     )
-    mapping = SkyMapping(*images, image_values.get("reference_corners"))
+    mapping = SkyMapping(*images, *map(image_values.get, ("reference_corners", "reference_lattice")))
     rows["referenceDistance"] = (
         mapping.convert_to_arcseconds(positions, columns["reference_distance"])
         if len(rows) and "reference_distance" in columns
@@ -108,17 +109,22 @@ def _calibrate_detections(
         zero_point = find_typical_zero_point(*images, image_values.get("typical_flux_scale"))
     depth = (zero_point, float(image_values.get("limiting_flux", np.nan)))
     name = files.extension_names[index] if files.is_mosaic else None
-    areas = tuple(filter(None, map(mapping.find_corners, image_values["unsearched_boxes"])))
+    outline = mapping.find_outline()
+    # The sides of a quadrilateral are great circles, so a margin keeps a curved box inside it.
+    boxes = image_values["unsearched_boxes"] + outline.curvature_pixels * np.array([-1, -1, 1, 1])
+    areas = tuple(filter(None, map(mapping.find_corners, boxes)))
     known_zero_point, limiting_flux = (None if np.isnan(value) else value for value in depth)
     host_fraction = image_values.get("limiting_host_fraction")
     return calibration.problems, Footprint(
         name,
-        mapping.find_corners(),
+        outline.corners,
         known_zero_point,
         limiting_flux,
         areas,
         None if host_fraction is None else float(host_fraction),
         mapping.normalize_box(image_values["searched_box"]) if "searched_box" in image_values else None,
+        outline.sky_lattice,
+        None if unsearched_mask is None else encode_mask(unsearched_mask),
     )
 
 
@@ -241,7 +247,7 @@ def _process_extensions(
     reason = f"{files.task.science.name} lacks this extension of reference {files.task.reference.name}"
     for name, hdu in files.find_absent_extensions().items():
         problems.append(Problem(DetectorStatus.MISSING, reason, name))
-        footprints.append(Footprint(name, find_stated_corners((files.reference, hdu))))
+        footprints.append(create_stated_footprint(name, (files.reference, hdu)))
     if names := files.list_overlapping_extensions():
         reason = (
             f"no sensitivity where extension {', '.join(names):.200} of the reference covers the image: "

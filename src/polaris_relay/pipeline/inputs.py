@@ -25,7 +25,7 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.extensions import list_extension_names, pair_by_label
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
-from polaris_relay.pipeline.fits.footprints import find_stated_corners
+from polaris_relay.pipeline.fits.footprints import create_stated_footprint
 from polaris_relay.pipeline.fits.reader import Content, FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.masks import MaskDoubts, mask_non_sky_pixels
@@ -261,7 +261,7 @@ class FilePair:
         if reference_hdu := self._reference_hdus[extension_index]:
             images.append((self.reference, reference_hdu))
         name = self.extension_names[extension_index] if self.is_mosaic else None
-        return Footprint(name, find_stated_corners(*images))
+        return create_stated_footprint(name, *images)
 
     def list_overlapping_extensions(self) -> list[str]:
         """Name the reference's unpaired extensions whose centers lie in a lone science image."""
@@ -394,8 +394,8 @@ def read_stated_footprints(
             if key is task.science and hdus:
                 time = read_exposure_time(file.get_header(hdus[0]), task.exposure.readout_time, keywords)
                 midpoint_mjd_tai = time.midpoint_mjd_tai if time.is_from_header else 0.0
-            corners = [find_stated_corners((file, hdu)) for hdu in hdus]
-            if any(corners):
-                names = list_extension_names(hdus) if len(hdus) > 1 else [None]
-                return tuple(map(Footprint, names, corners)), midpoint_mjd_tai
+            names = list_extension_names(hdus) if len(hdus) > 1 else [None]
+            footprints = tuple(map(create_stated_footprint, names, ((file, hdu) for hdu in hdus)))
+            if any(footprint.corners for footprint in footprints):
+                return footprints, midpoint_mjd_tai
     return (), midpoint_mjd_tai

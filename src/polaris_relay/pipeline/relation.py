@@ -22,8 +22,8 @@ def _convert_to_stored_reference(values: Columns, locate: Callable[[Column], Col
     if "reference_x" in values:
         positions = np.column_stack([values["reference_x"], values["reference_y"]])
         values["reference_x"], values["reference_y"] = locate(positions).T
-    if "reference_corners" in values:
-        values["reference_corners"] = locate(values["reference_corners"])
+    for name in values.keys() & {"reference_corners", "reference_lattice"}:
+        values[name] = locate(values[name])
     for name in values.keys() & {"flux_scale", "typical_flux_scale"}:
         values[name] = values[name] / area
 
@@ -52,8 +52,15 @@ def complete_detections(
     _merge_searched_areas(image_values, measured.image_values)
     if "limiting_flux" in measured.image_values:  # It is raised under a cloud.
         image_values["limiting_flux"] = measured.image_values["limiting_flux"]
+    if "reference_corners" in image_values:
+        measured.image_values.pop("reference_lattice", None)
+    if "flags" in measured.columns and "flags" in columns:
+        columns["flags"] = (columns["flags"].astype(int) | measured.columns["flags"].astype(int)).astype(
+            float
+        )
+    mask = measured.unsearched_mask if stated.unsearched_mask is None else stated.unsearched_mask
     has_scale = row_count > 0 and "flux_scale" in columns
-    for values, measured_values in zip((columns, image_values), measured, strict=True):
+    for values, measured_values in zip((columns, image_values), measured[:2], strict=True):
         if had_registered_reference and match is not None:
             _convert_to_stored_reference(values, partial(locate_in_reference, match), match.pixel_area)
         for name in measured_values.keys() - values.keys() - set(_SCALE_FIELDS if has_scale else ()):
@@ -62,4 +69,4 @@ def complete_detections(
     warning = (
         detections.warning and f"positions and magnitudes follow the science header: {detections.warning}"
     )
-    return ValidDetections(columns, image_values), None if is_complete else warning
+    return ValidDetections(columns, image_values, mask), None if is_complete else warning

@@ -94,6 +94,10 @@ class Detections:
     """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
     searched_box: ArrayLike | None = None
     """(x_min, y_min, x_max, y_max) in science pixels. `limiting_flux` does not hold outside it."""
+    unsearched_mask: ArrayLike | None = None
+    """Rows of equal cells that cover the science image. True where `limiting_flux` does not hold."""
+    reference_lattice: ArrayLike | None = None
+    """Like `reference_corners` for 5 by 5 equally spaced points, row by row, if the distortions differ."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]

@@ -87,7 +87,7 @@ def _limit_extra_fields(results: list[DetectorResult], max_bytes: int) -> list[D
 
 
 def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> DetectorResult:
-    """Return `result` without the alerts and problems of the extensions that are not in `names`."""
+    """Return `result` with only the alerts, problems and footprints of the extensions in `names`."""
     if result.alert_count and not result.extension_names:
         reason = f"the pipeline does not name extensions, and only {', '.join(names)} may be published"
         return DetectorResult(result.detector, DetectorStatus.FAILED, reason)
@@ -105,6 +105,7 @@ def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> Detect
         extension_counts=tuple(count if name in names else 0 for name, count in counts),
         columns=tuple(replace(column, data=select_rows(column.data)) for column in result.columns),
         problems=tuple(problem for problem in result.problems if problem.extension in (None, *names)),
+        footprints=tuple(item for item in result.footprints if item.extension in (None, *names)),
     )
 
 
@@ -135,7 +136,7 @@ def encode_batch(manifest: BatchManifest, results_by_task: Mapping[DetectorTask,
     """Return the data of the batch. Its limits are lowered until it fits in one message with `manifest`."""
     max_data_bytes = MAX_VALUE_BYTES - len(msgspec.msgpack.encode(manifest))
     for limit_percent in range(100, -1, -10):
-        data = encode_record(assemble_batch(manifest, results_by_task, limit_percent))
+        data = encode_record(assemble_batch(manifest, results_by_task, limit_percent).omit_absent_maps())
         if len(data) <= max_data_bytes:
             break
     return data

@@ -33,6 +33,7 @@ from polaris_relay.gateway_api.light_curves import (
 from polaris_relay.model.alerts import format_alert_id
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import get_status_label
+from polaris_relay.model.detector_maps import CORNER_ORDER, is_masked, locate_position
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.supplements import is_supplement_id
@@ -161,6 +162,11 @@ class LightCurveSearch:
         corners = np.array([item.corners or ((0, 0),) * 4 for item in footprints]).reshape(-1, 4, 2)
         flags = flag_contained(corners, self._position).tolist()
         for item, index, is_inside in zip(footprints, indexes.tolist(), flags, strict=True):
+            point = None
+            if item.corners and (item.sky_lattice or (is_inside and item.unsearched_mask)):
+                lattice = item.sky_lattice or tuple(item.corners[corner] for corner in CORNER_ORDER)
+                point = locate_position(lattice, (self._query.ra, self._query.dec))
+                is_inside = point is not None
             is_possible = item.corners is None and not self._is_in_any(item.other_corners)
             if not ((is_inside or is_possible) and is_selected[index]):
                 continue
@@ -172,8 +178,10 @@ class LightCurveSearch:
                 reason += ", and its corners are unknown" * is_possible
             elif self._is_in_any(item.unsearched_areas):
                 rank, reason = 1, "this part of the detector is undefined, obscured or outside the reference"
-            elif item.searched_box and not flag_in_box(item.corners, item.searched_box, self._position):
+            elif not self._is_in_searched_box(item, point):
                 rank, reason = 1, "the position is at the border of the detector or of the reference"
+            elif point is not None and item.unsearched_mask and is_masked(item.unsearched_mask, point):
+                rank, reason = 1, "the position is at undefined or saturated pixels"
             else:
                 magnitude = item.limiting_magnitude
                 flux = None if magnitude is None else _convert_to_flux(magnitude)
@@ -181,6 +189,13 @@ class LightCurveSearch:
                 yield (2, magnitude or -math.inf), index, fields | {"status": PointStatus.LIMIT}
                 continue
             yield (rank, 0), index, fields | {"status": PointStatus.NOT_SEARCHED, "reason": reason}
+
+    def _is_in_searched_box(self, item: FootprintRecord, point: complex | None) -> bool:
+        if not (box := item.searched_box):
+            return True
+        if point is None:
+            return bool(flag_in_box(item.corners, box, self._position))
+        return box[0] <= point.real <= box[2] and box[1] <= point.imag <= box[3]
 
     def _is_in_any(self, polygons: Any) -> bool:
         return bool(polygons) and bool(flag_contained(polygons, self._position).any())

@@ -18,7 +18,7 @@ from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, In
 from polaris_relay.gateway_api.geometry import Circle, enclose_polygons
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 from polaris_relay.gateway_api.stream import list_footprints
-from polaris_relay.model.batch import Batch, Corners, DetectorStatus
+from polaris_relay.model.batch import Batch, CellMask, Corners, DetectorStatus
 from polaris_relay.model.manifest import BatchManifest, Exposure, get_exposure_index
 from polaris_relay.search.coverage import find_cone_order
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES, enclose_points, list_gaps
@@ -48,6 +48,8 @@ class FootprintRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     other_corners: tuple[Corners, ...] = ()
     """Without `corners`, where the detector does not lie."""
     searched_box: tuple[float, ...] | None = None
+    sky_lattice: Corners | None = None
+    unsearched_mask: CellMask | None = None
 
 
 class RecordRow(NamedTuple):
@@ -74,9 +76,11 @@ def list_record_rows(manifest: BatchManifest, batch: Batch) -> Iterator[RecordRo
             item.limiting_host_fraction,
             item.unsearched_areas,
             searched_box=item.searched_box,
+            sky_lattice=stored.sky_lattice,
+            unsearched_mask=stored.unsearched_mask,
         )
         for result in batch.results
-        for item in list_footprints([result])
+        for item, stored in zip(list_footprints([result]), result.footprints, strict=False)
         if item.corners
     ]
     image_circle: Circle = (np.nan, np.nan, np.nan)
