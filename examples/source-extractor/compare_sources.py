@@ -17,10 +17,12 @@ from typing import NamedTuple
 APERTURE_RADIUS = 5.0
 THRESHOLD_SIGMA = 5.0
 MIN_RELATIVE_CHANGE = 0.25
+NEIGHBOR_SHARE = 0.2
+"""A change of the seeing can move this share of a neighbor's light into or out of an aperture."""
 CALIBRATION_STAR_COUNT = 15
 FITS_BLOCK_BYTES = 2880
 UNRELIABLE_FLAGS = 4 | 16
-"""Saturated, or with an incomplete aperture. A neighbor's light is in both images, and cancels."""
+"""Saturated, or with an incomplete aperture."""
 OPTIONS = {
     "c": "/dev/null",
     "PARAMETERS_NAME": "columns.param",
@@ -56,8 +58,17 @@ def measure_sources(detection_path: str, measurement_path: str) -> list[Source]:
 
 def measure_pairs(detection_path: str, science_path: str, reference_path: str) -> list[tuple[Source, Source]]:
     science, reference = (measure_sources(detection_path, path) for path in (science_path, reference_path))
-    pairs = zip(science, reference, strict=True)
-    return [pair for pair in pairs if not (pair[0].flags | pair[1].flags) & UNRELIABLE_FLAGS]
+    return list(zip(science, reference, strict=True))
+
+
+def is_reliable(pair: tuple[Source, Source]) -> bool:
+    return not (pair[0].flags | pair[1].flags) & UNRELIABLE_FLAGS
+
+
+def sum_neighbor_flux(source: Source, pairs: list[tuple[Source, Source]]) -> float:
+    """Return the science flux of the other sources whose light can reach the aperture of `source`."""
+    distances = ((math.dist(source[:2], new[:2]), new.flux) for new, _ in pairs)
+    return sum(flux for distance, flux in distances if APERTURE_RADIUS < distance < 2.5 * APERTURE_RADIUS)
 
 
 def has_undefined_pixel(image: bytes, source: Source) -> bool:
@@ -85,13 +96,17 @@ def main(science_path: str, reference_path: str, output_path: str) -> None:
     known, current = (
         measure_pairs(path, science_path, reference_path) for path in (reference_path, science_path)
     )
-    scale = estimate_flux_scale(known)
+    scale = estimate_flux_scale(list(filter(is_reliable, known)))
     images = [Path(path).read_bytes() for path in (science_path, reference_path)]
     changes: list[tuple[float, float, float, float]] = []
-    for new, old in known + current:
+    for new, old in filter(is_reliable, known + current):
         flux, flux_error = new.flux - scale * old.flux, math.hypot(new.flux_error, scale * old.flux_error)
         threshold = math.hypot(THRESHOLD_SIGMA * flux_error, MIN_RELATIVE_CHANGE * scale * old.flux)
-        is_change = abs(flux) > threshold > 0 and not any(has_undefined_pixel(data, new) for data in images)
+        is_change = (
+            abs(flux) > threshold > 0
+            and abs(flux) > threshold + NEIGHBOR_SHARE * sum_neighbor_flux(new, current)
+            and not any(has_undefined_pixel(data, new) for data in images)
+        )
         if is_change and all(math.dist(new[:2], other[:2]) > APERTURE_RADIUS for other in changes):
             changes.append((new.x, new.y, flux, flux_error))
     with open(output_path, "w", newline="") as output:

@@ -19,6 +19,8 @@ omitted, fields that describe a registered reference are converted to the stored
 
 **Wrong guess.** The map of clouds seemed reusable as it was, but it starts from the built-in's `reference_flux`. For other pipelines the stars are always scanned.
 
+Keeping every blend in the example gave a false alert beside a bright star when the seeing changed, which an existing test caught. Its threshold now includes a fifth of the neighbors' flux.
+
 **Cost.** A plug-in or program costs about one built-in subtraction more for each extension. Its alerts' values change, and a batch that 0.7.0 computed with one cannot be recomputed to the same bytes.
 
 **Tests.** `tests/pipeline/test_external_calibration.py`. All failed first.
