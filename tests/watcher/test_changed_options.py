@@ -101,3 +101,15 @@ async def test_sidecar_joins_no_image_of_an_earlier_instrument(observatory):
     await submit_files(observatory, {"south/101.json": b"secret"})
     assert observatory.notices[-1][0].startswith("attachments-")
     assert find_programs(observatory, b"secret") == {"deep"}
+
+
+@pytest.mark.parametrize(("pixel_index", "expected"), [(1, "unassigned"), (2, None)])
+async def test_compressed_file_with_the_same_path_key_stays_private(observatory, pixel_index, expected):
+    """K970. With a pattern, the ID lacks the instrument. Other pixels are the public instrument's own."""
+    content, pattern = encode_fits(draw_pixels(pixel_index), CARDS, is_tiled=True), re.compile("101")
+    await observatory.start_watcher(instrument="south", image_id_pattern=pattern)
+    await submit_files(observatory, PRIVATE_CONTENTS["science"])
+    await observatory.start_watcher(instrument="north", image_id_pattern=pattern)
+    await submit_files(observatory, {"101.fits.fz": content})
+    assert find_programs(observatory, content) == {expected}
+    assert list(observatory.list_withheld_files()) == [blake3(content).digest()]

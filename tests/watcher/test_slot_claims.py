@@ -1,11 +1,13 @@
 """Files that must not take a detector's slot, because they may not be that detector's complete file."""
 
+import io
 import os
 import time
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from astropy.io import fits
 from blake3 import blake3
 
 from polaris_relay.client.watch import scanner
@@ -183,3 +185,17 @@ async def test_ordinary_camera_needs_no_release_and_no_supplement(
     camera.check_outcome()
     assert not observatory.list_withheld_files()
     assert [len(digests) for digests in observatory.list_batches().values() if digests] == [3, 3]
+
+
+async def test_preallocated_file_that_lacks_announced_extensions_is_withheld(observatory):
+    """K380. Two images are written, so the zeros alone could be a mask."""
+    stream, images = io.BytesIO(), [fits.ImageHDU(draw_pixels(index)) for index in range(3)]
+    fits.HDUList([fits.PrimaryHDU(header=fits.Header(CARDS | {"NEXTEND": 3})), *images]).writeto(stream)
+    content = stream.getvalue()
+    await add_reference(observatory)
+    await observatory.start_watcher()
+    await submit_files(observatory, {"a.fits": content[: len(content) // 2].ljust(len(content), b"\0")})
+    assert list(observatory.list_withheld_files().values()) == ["unfinished"]
+    observatory.notices.clear()
+    await submit_files(observatory, {"a.fits": content})
+    assert list_published_digests(observatory) == list_digests(content)

@@ -124,5 +124,7 @@ Images from other clients pay nothing. The undated lookup grows with the number 
 - A file of release 0.6 without a usable date that is edited or tile-compressed, and written again after the new journal's creation. Its manifest has only a digest of the whole file, so
   every catalog is as for a new exposure, and withholding both would withhold every undated file of an upgraded cluster for good. Only the stored file differs, and no reachable site need have it.
   Decoding the whole archive of 0.6 would narrow the case to files that are unreachable. We did not build that. `test_quantized_undated_file_of_release_0_6_after_a_lost_journal` is the expected failure.
-- A changed key together with a quantization that leaves no evidence: under four steps across a change of instrument, or so coarse that over 4,096 samples overlap it.
-  `test_quantized_file_of_another_instrument_is_withheld_after_a_lost_journal` is the expected failure of the first.
+- A changed key together with a quantization so coarse that over 4,096 samples overlap it. Withholding on that count would withhold every file of a camera that quantizes so coarsely.
+
+**Coarse files of another instrument.** Only the stored sample's step must now resolve the pixels. A new coarse file is withheld itself, and still withholds no other camera's files.
+`test_quantized_file_of_another_instrument_is_withheld_after_a_lost_journal` was the expected failure, and passes.

@@ -49,3 +49,6 @@ The sample only withholds; it never assigns a file, which was the cause of the o
 **Left.** We first held that a lost journal left no evidence. That was wrong: [the ledgers now keep the samples](k26-lost-journal.md). What remains is a key change together with two unseen quantizations, tiles other than Rice or gzip rows, or under eight distinct values in the sample. Each needs a camera that breaks its promise of a constant key.
 
 **Tests.** `tests/watcher/test_changed_identity.py`.
+
+`tests/watcher/test_open_identities.py` has the expected failures for other tiles and for two quantizations. Withholding every file without a sample would stop the alerts of a camera that writes such tiles.
+A sample from a worker, which decodes every format, was not attempted.

@@ -14,3 +14,18 @@ is no problem, because cameras keep logs open. The journal's error message also 
 time, and those whose sampled bytes equal a saved file's are hashed only when no other is ready, 64 MB a scan.
 
 **Tests.** `tests/watcher/test_watcher.py`, and the preallocation draw of `tests/watcher/generated_camera.py`.
+
+## K380: a pause beyond the wait
+
+A file that still looked preallocated after its wait was processed, and the finished one was withheld as `key_reused`.
+
+**Fix.** It is archived and withheld as `unfinished`, and holds no slot. It counts toward its image, so a detector of zeros makes no image partial. A finished file gets the alerts and ends the problem.
+A release publishes the newest unfinished file of a detector that has no other. Truncated files, and those that only lack extensions, are still processed: a complete version supplies what they lack.
+
+**Rejected.** Taking equal zeros in consecutive exposures for a habit: a camera that preallocates when the shutter opens has them too.
+
+**Cost.** A complete image that is sparse or ends with 8,192 zero bytes needs a release or `--settle 0`. Release 0.7.0 cannot decode the new reason, so cameras are upgraded last, as before.
+
+**Left.** Written zeros after a file's second image, without `NEXTEND`, look like a mask.
+
+**Tests.** `tests/watcher/test_slot_claims.py`, which failed first.

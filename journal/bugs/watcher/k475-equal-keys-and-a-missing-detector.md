@@ -1,4 +1,4 @@
-# K475: Two exposures with one key mix if the first lacks a detector (outside the fault model)
+# K475: Two exposures with one key mix if the first lacks a detector (fixed beyond the deadline)
 
 **Found by.** The generated camera, with a stopped clock.
 
@@ -10,4 +10,16 @@ and two exposures within one deadline would still mix. Withholding late detector
 
 **What users see.** The second exposure's other detectors are withheld as `key_reused`, so health names the image. A differing header time, field or band withholds all of them.
 
-**Test.** `tests/watcher/test_changed_identity.py::test_detector_that_arrives_later_with_an_equal_key_and_no_time`, with an expected failure.
+## Withholding is right for both
+
+A late detector may have a named reason instead of its alerts, so the argument above was too wide.
+
+**Fix.** The summit withholds an undated file as `key_reused` if its detector is new and it appeared over `deadline_s` after the image's first file. `is_ambiguous` keeps a later comparison from clearing the mark.
+
+**Rejected.** The seal as the limit. An outage or a killed watcher seals an image whose other files were written in time, and a backlog declares both exposures before any seal.
+
+**Cost.** Such a late detector of an undated camera needs a release. It is then published as an exposure of its own, and its image stays partial.
+
+**Left.** Two undated exposures within one deadline, and equal header times, as from a stopped clock.
+
+**Tests.** `tests/watcher/test_slot_claims.py`. The drawn nights of the generated camera have real appearance times, so they do not reach this rule. The tests there use virtual ones.

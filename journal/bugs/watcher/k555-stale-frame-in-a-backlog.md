@@ -36,7 +36,8 @@ declaration, or its upload finished first.
 waits for about a minute behind K33's backlog of 151,200 files. A file of which gzip or bzip2 hides the sample is decompressed to its middle once more. Samples of touched or moved files
 are now also all read before the next upload.
 
-**Left.** If the original's upload stops for five sixths of the deadline after the preview has arrived, the image is sealed with the preview, as it would be without the original.
+**A stopped upload (K559).** If the original's upload stopped for five sixths of the deadline, the image was sealed with the preview. A later file now takes the slot of an absent original only if their digests or samples show equal pixels.
+Any other is withheld as `key_reused`, and the original gets the slot when it arrives. If the original is lost, that file needs a release. `tests/watcher/test_slot_claims.py` failed first.
 
 **Tests.** `tests/watcher/test_backlog.py`.
 

@@ -9,4 +9,4 @@ printed that image's line, although the image was saved and published.
 
 **Test.** `tests/watcher/test_image_reports.py`, with a mocked client. The seeds were not run again.
 
-**Open.** If the second request fails too, the line is still omitted. No file or alert is affected.
+**Second fix.** If that request fails too, a task repeats it, at most a minute apart, until the line is printed. The notice does not wait for it. A watcher that is stopped before then omits the line.

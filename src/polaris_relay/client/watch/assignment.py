@@ -18,7 +18,7 @@ from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.client.watch.unkeyed_journal import UnkeyedHistory
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.fits.exposure_key import compute_checksum, format_path_key, match_path
+from polaris_relay.fits.exposure_key import ExposureKey, compute_checksum, format_path_key, match_path
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.manifest import Exposure, HeaderNames
@@ -89,7 +89,8 @@ def _isolate_file(assignment: Assignment) -> Assignment:
     """Move a file into a private image, because its pixels and its header may be of two programs."""
     image_id = f"{assignment.image_id}+{compute_checksum(f'{UNASSIGNED_PROGRAM}/{assignment.identity[:3]}')}"
     exposure = replace(assignment.exposure, program=UNASSIGNED_PROGRAM)
-    return replace(assignment, image_id=image_id, exposure=exposure, fallback=None)
+    withheld = assignment.fallback or assignment  # A fallback always has a reason.
+    return replace(withheld, image_id=image_id, exposure=exposure)
 
 
 def assign_attachment(file: WatchedFile, inspection: Inspection) -> Assignment:
@@ -148,6 +149,27 @@ class FileAssigner:
             len(tables) > 1 or len(self._instruments - {None}) > 1 or any(table.program for table in tables)
         )
 
+    def _record_pixels(
+        self, files: list[tuple[WatchedFile, Inspection, ExposureKey, Exposure]]
+    ) -> tuple[dict[WatchedFile, WithheldReason], set[WatchedFile]]:
+        """Return the reason of each file with another image's pixels, and those of another program."""
+        recorded = dict(self._journal.find_images({key.key for _, _, key, _ in files}))
+        rows, owners = [], []
+        for file, item, key, exposure in files:
+            # An ID from a path lacks the instrument, so it may belong to another instrument's image.
+            is_taken = recorded.get(key.image_id, exposure).instrument != exposure.instrument
+            owners.append(f"{key.image_id}/{exposure.instrument}" if is_taken else key.image_id)
+            # The sample of an unfinished file would withhold the finished one, if its writer changes the key.
+            sample = None if file.is_preallocated else item.pixel_sample
+            rows.append((key, exposure, owners[-1], item.origin.data_digest, sample))
+        first_ids, reasons, repetitions = self._journal.record_images(rows), {}, []
+        for (file, item, key, _), owner in zip(files, owners, strict=True):
+            if (first_id := first_ids[item.origin.data_digest]) != owner:
+                repetitions.append((file, item, first_id))
+                if first_id != key.image_id:
+                    reasons[file] = WithheldReason.REPEATED_PIXELS
+        return reasons, self.first_programs.find_foreign_files(repetitions)
+
     def assign_science_files(self, files: dict[WatchedFile, Inspection]) -> dict[WatchedFile, Assignment]:
         """The journal has each key and data digest before this returns."""
         exposures = {
@@ -155,21 +177,9 @@ class FileAssigner:
         }
         # Of two files with equal pixels, the older one keeps its alerts.
         ordered = sorted(files.items(), key=lambda item: item[0].modification_time_ns)
-        # The sample of an unfinished file would withhold the finished one, if its writer changes the key.
-        samples = {file: item.pixel_sample for file, item in ordered if not file.is_preallocated}
-        first_images = self._journal.record_images(
-            [
-                (item.key, exposures[file], item.origin.data_digest, samples.get(file))
-                for file, item in ordered
-                if item.key
-            ]
+        reasons, foreign_files = self._record_pixels(
+            [(file, item, item.key, exposures[file]) for file, item in ordered if item.key]
         )
-        repetitions = [
-            (file, item, first_id)
-            for file, item in ordered
-            if item.key and (first_id := first_images[item.origin.data_digest]) != item.key.image_id
-        ]
-        foreign_files = self.first_programs.find_foreign_files(repetitions)
         self._instruments.update(exposure.instrument for exposure in exposures.values())
         if self._requires_stem:
             self._journal.record_stems(
@@ -190,9 +200,7 @@ class FileAssigner:
                 exposure, file_count = replace(item.exposure, key=image_id), 1
             else:
                 image_id, exposure, file_count = item.key.image_id, exposures[file], self._options.file_count
-                is_repeated = first_images[item.origin.data_digest] != image_id
-                reason = WithheldReason.REPEATED_PIXELS if is_repeated else None
-                reason = WithheldReason.UNFINISHED if file.is_preallocated else reason
+                reason = WithheldReason.UNFINISHED if file.is_preallocated else reasons.get(file)
             if self._history and self._history.may_be_published(file, item):
                 reason = WithheldReason.PREDATES_KEYS
             assignments[file] = _assign_file(

@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.fits.files import count_images, is_truncated, read_extension_headers, read_fits_header
-from polaris_relay.fits.header import FITS_BLOCK_BYTES
+from polaris_relay.fits.header import FITS_BLOCK_BYTES, Header
 from polaris_relay.runtime.durable import open_descriptor
 
 TRUNCATION_TIMEOUT_S = 120.0
@@ -39,17 +39,27 @@ def read_sample(file: WatchedFile) -> None:
 
 
 def _ends_with_zeros(file: WatchedFile) -> bool:
-    """Only the first image counts, because a further one may be an empty mask."""
     with open_descriptor(file.path) as descriptor:
-        tail = os.pread(descriptor, _SAMPLE_BYTES, max(file.size - _SAMPLE_BYTES, 0))
-    return tail == bytes(_SAMPLE_BYTES) and count_images(file.path) == 1
+        return os.pread(descriptor, _SAMPLE_BYTES, max(file.size - _SAMPLE_BYTES, 0)) == bytes(_SAMPLE_BYTES)
+
+
+def _lacks_extensions(file: WatchedFile, header: Header) -> bool:
+    count = header.get_number("NEXTEND")
+    return bool(count and count > sum(1 for _ in read_extension_headers(file.path)))
+
+
+def _looks_preallocated(file: WatchedFile, header: Header) -> bool:
+    """The zeros of a file's further image may be an empty mask."""
+    return file.has_holes or (
+        _ends_with_zeros(file) and (count_images(file.path) == 1 or _lacks_extensions(file, header))
+    )
 
 
 def find_delay(file: WatchedFile, unchanged_s: float, *, is_renamed: bool) -> Delay | None:
     """Return None if the file is to be submitted. `is_renamed` states that it got its name when complete."""
     if (header := read_fits_header(file.path)) is None:
         return None
-    file.is_preallocated = not is_renamed and (file.has_holes or _ends_with_zeros(file))
+    file.is_preallocated = not is_renamed and _looks_preallocated(file, header)
     if unchanged_s >= TRUNCATION_TIMEOUT_S:
         file.is_truncated = is_truncated(file.path, requires_padding=False)  # Some writers never pad.
         return None
@@ -61,7 +71,7 @@ def find_delay(file: WatchedFile, unchanged_s: float, *, is_renamed: bool) -> De
         return Delay("it is sparse, like a preallocated file", TRUNCATION_TIMEOUT_S)
     if unchanged_s >= PAUSE_TIMEOUT_S:
         return None
-    if (count := header.get_number("NEXTEND")) and count > sum(1 for _ in read_extension_headers(file.path)):
+    if _lacks_extensions(file, header):
         return Delay("it has fewer extensions than NEXTEND", PAUSE_TIMEOUT_S)
     if file.is_preallocated:
         return Delay("it ends with zeros, like a preallocated file", PAUSE_TIMEOUT_S)

@@ -144,17 +144,20 @@ class WatchJournal(IngestJournal):
             database.executemany("REPLACE INTO saved_samples VALUES (?)", [(f.sample,) for f in files])
 
     def record_images(
-        self, files: list[tuple[ExposureKey, Exposure, bytes, PixelSample | None]]
+        self, files: list[tuple[ExposureKey, Exposure, str, bytes, PixelSample | None]]
     ) -> dict[bytes, str]:
-        """Record each file's image. Return, by data digest, the first image that has had those pixels."""
+        """Record each file's image. Return, by data digest, the first image that has had those pixels.
+
+        New pixels are recorded under the third item of their file.
+        """
         first_ids = {}
         with self._open_transaction() as database:
-            for key, exposure, data_digest, sample in files:
+            for key, exposure, owner_id, data_digest, sample in files:
                 row = key.key, key.image_id, msgspec.msgpack.encode(exposure)
                 database.execute("INSERT OR IGNORE INTO keyed_images VALUES (?, ?, ?)", row)
                 query = "SELECT image_id FROM pixel_images WHERE data_digest = ?"
                 if (known := database.execute(query, (data_digest,)).fetchone()) is None:
-                    known = (record_sample(database, sample, key.image_id) if sample else key.image_id,)
+                    known = (record_sample(database, sample, owner_id) if sample else owner_id,)
                     database.execute("INSERT INTO pixel_images VALUES (?, ?)", (data_digest, *known))
                 first_ids[data_digest] = known[0]
         return first_ids

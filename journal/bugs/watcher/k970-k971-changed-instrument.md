@@ -1,0 +1,28 @@
+# K970, K971, K972: a changed `--instrument` or `--program` disclosed private files
+
+**Found by.** A review of K873's fix, and then tests, which all failed first.
+
+**K970.** After a restart with a public `--instrument`, a moved, edited or compressed file of a private one was archived under a new, public ID. Its alerts were withheld, but not its bytes.
+The same happened to logs, sidecars and unkeyed files, and to a file whose key and encoding changed after `--program`. A new private sidecar also joined the earlier instrument's image with its key.
+
+**K971.** K873's fix gave a file the first program of its data digest. A dead detector has one digest in all exposures. If its file was declared first, the whole private image got the earlier, public program, or the reverse.
+No release has this bug.
+
+**Rule** (`client/watch/first_programs.py`). The journal records the effective program, including that of the instrument.
+
+| Seen again | Result |
+| --- | --- |
+| The same pixels under the same image ID | The first program |
+| Pixels of an image of another program, under another ID or instrument | A private image of its own, `unassigned`, because its header may be of the second program |
+| Nearly constant pixels under another key | Its own exposure's program |
+| A sidecar's bytes with the same key or modification time | It joins no image of another program |
+| An attachment or an unkeyed file | The first program |
+
+**A failure.** The first version missed a compressed file under `--image-id-pattern`, whose ID is equal for both instruments.
+
+**Cost.** With programs, one more journal transaction in each scan that finds files, and one for its sidecars. A stale frame that repeats another program's exposure leaves its image partial.
+
+**K972 (open).** Without the journal, or with another one, the files are archived as the options state. Images that 0.7.0 saved are protected only if their instrument's table has the program, and its attachments and sidecars not at all.
+The summit knows repeated pixels, but the strictest terms of an ID apply to all its files, so one stale frame would make a public image private. That was not built.
+
+**Tests.** `tests/watcher/test_changed_options.py`, and the expected failure in `tests/watcher/test_open_identities.py`.
