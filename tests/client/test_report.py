@@ -74,6 +74,7 @@ def test_each_instrument_has_its_own_deadline_and_the_worst_are_printed_first(co
         replace(create_summary(name, 1, latency_s), exposure=Exposure(1, instrument=name))
         for name, latency_s in latencies_s.items()
     ]
+    images[-1].batch = replace(images[-1].batch, delivery=Delivery(30))  # Its gateway knew the deadline.
     report = create_report(config, Listing(images, {}), [], since=0, until=100, wall_time=100)
     assert (report.late_image_ids, report.deadline_s, len(report.instruments)) == (["fast"], None, 1250)
     _print_instruments(report)
@@ -153,6 +154,55 @@ def test_outage_seen_from_both_ends_is_reported_once(config):
     report = create_report(config, Listing([], {}), recorded, since=10, until=100, wall_time=100)
     assert report.outages == [LinkOutage("ocean", 20, 32), LinkOutage("ocean", 50, None)]
     assert report.on_time_share is None
+
+
+def test_link_that_fails_again_at_once_has_one_outage(config):
+    intervals = [(2.06, 10.14), (10.16, 10.41), (18.06, 26.17), (26.21, 26.51)]
+    recorded = [LinkOutage("summit-base", *interval) for interval in intervals]
+    report = create_report(config, Listing([], {}), recorded, since=0, until=100, wall_time=100)
+    assert [(item.start_time, item.end_time) for item in report.outages] == [(2.06, 10.41), (18.06, 26.51)]
+
+
+def test_link_that_flaps_while_the_cluster_starts_has_no_outage(config, tmp_path):
+    down, up = NetworkView(), NetworkView(live_links={"summit-base": LinkEstimate(None, 0.002)})
+    catalog = SqliteCatalog(tmp_path)
+    log = OutageLog(config, "summit", catalog, 100)
+    for wall_time, view in [(101, up), (101.3, down), (104, up), (140, up)]:
+        log.record_view(view, wall_time)
+    catalog.close()
+    assert log.list_outages() == []
+
+
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(10, 0), (40, 1)])
+def test_gateways_that_start_just_after_a_new_ledger_have_no_outage(delay_s, expected_count):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    gateways = [process for name, process in cluster.processes.items() if "gateway" in name]
+    for gateway in gateways:
+        gateway.crash_process()
+    cluster.scheduler.advance_clock(1)
+    cluster.lose_disk(MAIN)
+    cluster.scheduler.advance_clock(delay_s)
+    for gateway in gateways:
+        gateway.start_process()
+    cluster.scheduler.advance_clock(10)
+    outages = cluster.ledgers[MAIN].machine.outages.list_outages()
+    assert len(outages) == expected_count
+
+
+@pytest.mark.parametrize("new_deadline_s", [10, 120])
+def test_past_night_keeps_its_deadline(config, new_deadline_s):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    image_id = cluster.submit_object().key.object_id
+    cluster.wait_for_convergence()
+    recorded = cluster.ledgers[MAIN].machine.batches.get_summary(image_id).delivery
+    summaries = [create_summary("on-time", 100, 30), create_summary("late", 200, 70)]
+    for summary in summaries:
+        delivery = replace(summary.batch.delivery, deadline_s=recorded.deadline_s)
+        summary.batch = replace(summary.batch, delivery=delivery)
+    config = replace(config, settings=replace(config.settings, deadline_s=new_deadline_s))
+    report = create_report(config, Listing(summaries, {}), [], since=0, until=1000, wall_time=1000)
+    assert (report.on_time_share, report.late_image_ids) == (0.5, ["late"])
+    assert report.deadline_s == report.instruments[0].deadline_s == cluster.config.settings.deadline_s
 
 
 def test_outage_continues_across_a_ledger_restart_and_startup_is_no_outage(config, tmp_path):

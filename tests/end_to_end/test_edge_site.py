@@ -82,8 +82,15 @@ def test_edge_site_serves_subscribers_through_failures_and_is_no_custodian(cli):
         assert ["asia", "up", "1/1"] in map(str.split, cli.run_command("status").stdout.decode().splitlines())
 
         cli.read_output("cluster", "kill", "main-gateway-0")
+        (path,) = cli.directory.glob("**/asia-gateway-0/batches")
+        moved_path = path.rename(path.with_suffix(".moved"))
+        path.touch()
         cli.read_output("ingest", cli.write_exposure(1), "--image-id", "second")
         assert read_next_batch(stream)["image_id"] == "second"
+        block_until(lambda: read_edge_status(cli) == ("degraded", ["storage_failing"]))
+        path.unlink()
+        moved_path.rename(path)
+        block_until(lambda: read_edge_status(cli) == ("up", []))
 
         token = cli.read_output("token", "issue", "departed").strip()
         with request_edge(cli, "/v1/status", token) as response:

@@ -49,3 +49,17 @@ def test_files_are_unavailable_only_once_the_relays_have_had_time_to_start():
     assert "files_unavailable" not in get_problems(cluster, MAIN)
     cluster.scheduler.advance_clock(10)
     assert "files_unavailable" in get_problems(cluster, MAIN)
+
+
+def test_relay_without_the_active_pipeline_is_named():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.scheduler.advance_clock(10)
+    assert "pipeline_broken" not in get_problems(cluster, MAIN)
+    name, relay = next(item for item in cluster.relays.items() if item[0].startswith("main"))
+    relay.crash_process()
+    relay.pipeline_ids = ["other-1"]
+    relay.start_process()
+    cluster.scheduler.advance_clock(10)
+    message = get_problems(cluster, MAIN)["pipeline_broken"]
+    assert message.startswith(f"{name} cannot run {cluster.config.settings.pipeline_id}")
+    assert "pipeline_broken" not in get_problems(cluster, SUMMIT)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.health.cluster import evaluate_health
 from polaris_relay.health.sites import Backlog, Observation, describe_unprocessed
 from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
@@ -257,3 +258,14 @@ def test_failing_upload_that_only_the_active_replica_knows_is_reported(lacks_an_
     health = evaluate_health(CONFIG, observation)
     assert [problem.kind for problem in health.problems] == ["object_store_failing"]
     assert lacks_an_image or health.sites["main"].status.object_store_error
+
+
+def test_edge_gateway_that_cannot_store_batches_is_critical():
+    edge = replace(CONFIG.sites["main"], role=SiteRole.EDGE)
+    config = replace(CONFIG, edge_sites={"asia": edge})
+    config = replace(
+        config, nodes=CONFIG.nodes | {"edge": replace(CONFIG.nodes["main-gateway-0"], site="asia")}
+    )
+    health = evaluate_health(config, replace(observe_cluster(), edge_storage_errors={"edge": "cause"}))
+    assert (health.state, health.edge_sites["asia"].state) == ("critical", "degraded")
+    assert [(problem.kind, problem.subject) for problem in health.problems] == [("storage_failing", "edge")]

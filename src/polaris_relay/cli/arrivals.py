@@ -20,6 +20,8 @@ from polaris_relay.model.times import format_time
 
 app = create_app()
 
+_INTERRUPTED_EXIT_CODE = 130
+
 
 async def _flush_stdout() -> None:
     """Wait until each line is durable or has been read from the pipe, after a signal only briefly."""
@@ -31,7 +33,8 @@ async def _flush_stdout() -> None:
     await wait_for_pipe_reader(0.0 if task and task.cancelling() else None)
 
 
-async def _print_arrivals(feed: AsyncArrivalFeed, max_count: int | None) -> None:
+async def _print_arrivals(feed: AsyncArrivalFeed, max_count: int | None) -> int:
+    """Return the number of lines."""
     output, count, feed.flush_output = open_stdout(), 0, _flush_stdout
     async with feed:
         while count != max_count and (arrival := await feed.read_arrival()):
@@ -39,6 +42,7 @@ async def _print_arrivals(feed: AsyncArrivalFeed, max_count: int | None) -> None
             output.flush()
             count += 1
         await feed.commit_cursor()
+    return count
 
 
 @app.command()
@@ -95,4 +99,5 @@ def print_arrivals(
         since=since,
         until=until,
     )
-    run_until_signal(_print_arrivals(feed, count))
+    if run_until_signal(_print_arrivals(feed, count)) is None and not follow:
+        raise typer.Exit(_INTERRUPTED_EXIT_CODE)

@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import hashlib
+import os
 import re
 import sys
 import time
@@ -29,6 +31,7 @@ from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.file import load_config
 from polaris_relay.gateway_api.stream import ImageListing
+from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.errors import (
     InvalidInputError,
     LimitExceededError,
@@ -232,6 +235,15 @@ async def _fetch_packets(
     return error_type(f"{failure_count:,} of {len(results):,} images were not fetched completely")
 
 
+def format_cutout_stem(alert_id: str) -> str:
+    """A detector name that loses characters gets a hash, because another name may differ only in those."""
+    image_id, detector, index = parse_alert_id(alert_id)
+    safe_name = re.sub(r"[^A-Za-z0-9._+-]", "_", detector)
+    if safe_name != detector:
+        safe_name += f"-{hashlib.sha256(os.fsencode(detector)).hexdigest()[:12]}"
+    return re.sub(r"[^A-Za-z0-9._+-]", "_", f"{image_id}_{safe_name}_{index}")
+
+
 def _fetch_cutouts(
     subscriber: "Subscriber", alert_id: str, format_name: str, output_directory: Path, as_json: bool
 ) -> None:
@@ -242,7 +254,7 @@ def _fetch_cutouts(
         content = _retry_after_rate_limit(
             partial(subscriber.fetch_cutout, alert_id, kind, "png" if format_name == "png" else "fits")
         )
-        path = output_directory / f"{re.sub(r'[^A-Za-z0-9._+-]', '_', alert_id)}.{kind}.{format_name}"
+        path = output_directory / f"{format_cutout_stem(alert_id)}.{kind}.{format_name}"
         write_atomically(path, content)
         paths[kind] = str(path)
     if as_json:

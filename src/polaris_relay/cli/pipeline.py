@@ -10,6 +10,7 @@ from polaris_relay.cli.output import format_cell, print_json, print_table
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.config.file import load_config
+from polaris_relay.model.api import PIPELINE_NOT_INSTALLED
 from polaris_relay.model.errors import ConflictError
 
 app = create_app("List and activate pipeline versions.")
@@ -37,7 +38,8 @@ def list_pipelines(config_path: ConfigOption, as_json: JsonOption = False) -> No
     def describe_installation(site: str, pipeline_id: str) -> str:
         if site not in installed_ids:
             return "unknown"
-        if any(pipeline_id in node.pipeline_errors for node in statuses[site].nodes):
+        causes = {node.pipeline_errors.get(pipeline_id) for node in statuses[site].nodes}
+        if causes - {None, PIPELINE_NOT_INSTALLED}:
             return "broken"
         return "installed" if pipeline_id in installed_ids[site] else "absent"
 

@@ -12,7 +12,7 @@ import ssl
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -290,9 +290,7 @@ class ConnectionPool:
                 connection = Connection(node_name, node, self._credentials.context, self._generations)
             is_reused = connection.sock is not None
             try:
-                result = await asyncio.get_running_loop().run_in_executor(
-                    self._executor, _call_or_close, call, connection
-                )
+                result = await _wait_for_thread(self._executor.submit(_call_or_close, call, connection))
             except asyncio.CancelledError:
                 connection.abort()
                 raise
@@ -320,6 +318,24 @@ class ConnectionPool:
             )
         reason = "timeout" if isinstance(error, TimeoutError) else getattr(error, "strerror", None) or error
         return UnreachableError(f"{subject} is unreachable: {reason}")
+
+
+async def _wait_for_thread(future: Future[T]) -> T:
+    """Unlike `asyncio.wrap_future`, this logs no error if the event loop closes while the thread finishes."""
+    loop, is_done = asyncio.get_running_loop(), asyncio.Event()
+
+    def notify_loop(future: Future[T]) -> None:
+        with contextlib.suppress(RuntimeError):
+            loop.call_soon_threadsafe(is_done.set)
+
+    future.add_done_callback(notify_loop)
+    try:
+        await is_done.wait()
+    finally:
+        future.cancel()
+    if future.cancelled():
+        raise asyncio.CancelledError
+    return future.result()
 
 
 def _call_or_close(call: Callable[[Connection], T], connection: Connection) -> T:

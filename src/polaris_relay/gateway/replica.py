@@ -171,6 +171,7 @@ class BatchReplica:
             quiet_time_s=self._store.quiet_time_s,
             recent=self._store.recent,
             has_summit_contact=replicator.has_summit_contact(now),
+            is_writable=self._store.is_writable,
             program_epochs=replicator.epoch_terms.get_program_epochs(),
         )
         return state, fresh_batches

@@ -115,6 +115,8 @@ class GatewayState(msgspec.Struct, frozen=True):
     recent: SequenceSet = EMPTY_SEQUENCES
     """The held batches that were published after the Unix time `quiet_time_s`."""
     has_summit_contact: bool = True
+    is_writable: bool = True
+    """False while the batch store's commits fail."""
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
     program_epochs: dict[Exposure, frozenset[int]] = {}

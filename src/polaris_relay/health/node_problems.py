@@ -24,6 +24,10 @@ def has_live_relay(nodes: Sequence[NodeStatus]) -> bool:
     return any(node.is_up for node in nodes if node.role is NodeRole.RELAY)
 
 
+def create_storage_problem(node: str, cause: str) -> HealthProblem:
+    return create_problem(ProblemKind.STORAGE_FAILING, node, f"The storage of {node} is failing: {cause}")
+
+
 def find_outage_problems(
     config: ClusterConfig, site: str, nodes: Sequence[NodeStatus], answering_nodes: Container[str] = ()
 ) -> Iterator[HealthProblem]:

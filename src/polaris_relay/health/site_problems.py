@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
-from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
+from polaris_relay.health.node_problems import create_storage_problem, find_outage_problems, has_live_relay
 from polaris_relay.health.problems import (
     HealthProblem,
     ProblemKind,
@@ -13,7 +13,7 @@ from polaris_relay.health.problems import (
     format_names,
 )
 from polaris_relay.model.api import NodeStatus, SiteStatus
-from polaris_relay.model.batch_outcome import format_problem_counts
+from polaris_relay.model.batch_outcome import BatchOutcome, format_problem_counts
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.repairs import (
     count_unrepaired_losses,
@@ -85,12 +85,28 @@ def find_neighbor_contacts(config: ClusterConfig, status: SiteStatus) -> dict[st
 
 
 def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
-    """Yield the problems of the detectors in the newest batches that `status` lists."""
+    """Yield the problems of the detectors in the newest batches that `status` lists, by instrument."""
     all_outcomes = {image_id: batch.outcome for image_id, batch in status.recent_batches.items()}
+    image_ids: dict[str | None, list[str]] = {}
+    for image_id, batch in status.recent_batches.items():
+        image_ids.setdefault(batch.exposure.instrument if batch.exposure else None, []).append(image_id)
+    for instrument in sorted(image_ids, key=str):
+        yield from _find_instrument_problems(instrument, image_ids[instrument], all_outcomes)
+    if count := status.unlisted_instrument_count:
+        message = f"Detectors lack alerts in the last images of {format_count(count, 'further instrument')}"
+        action = "`polaris images --problems` lists the images."
+        yield create_problem(ProblemKind.DETECTORS_LOST, "further instruments", message, action)
+
+
+def _find_instrument_problems(
+    instrument: str | None, image_ids: list[str], all_outcomes: dict[str, BatchOutcome | None]
+) -> Iterator[HealthProblem]:
+    """`image_ids` is newest first."""
+    suffix = f" of {instrument}" if instrument else ""
     outcomes = {
         image_id: outcome
-        for image_id, outcome in all_outcomes.items()
-        if outcome
+        for image_id in image_ids
+        if (outcome := all_outcomes[image_id])
         and outcome.detector_count
         and not is_supplement_id(image_id)
         and not is_retracted(image_id, all_outcomes.get)
@@ -107,17 +123,19 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
         item.is_failure for item in (outcomes[newest_id], *list_later_outcomes(newest_id, all_outcomes.get))
     ):
         description = format_problem_counts(outcomes[newest_id].losses)
-        message = f"No detector of the newest image, {newest_id}, was subtracted: {description}"
-        yield create_problem(ProblemKind.SUBTRACTION_FAILED, "newest image", message, image_ids=[newest_id])
+        message = f"No detector of the newest image{suffix}, {newest_id}, was subtracted: {description}"
+        subject = f"newest image{suffix}"
+        yield create_problem(ProblemKind.SUBTRACTION_FAILED, subject, message, image_ids=[newest_id])
         if len(affected) == 1:
             return
     latest_id, *earlier_ids = affected
     message = (
-        f"Detectors lack alerts in {len(affected)} of the last {format_count(len(outcomes), 'image')}, "
-        f"most recently {latest_id}: {format_problem_counts(affected[latest_id])}"
+        f"Detectors lack alerts in {len(affected)} of the last {format_count(len(outcomes), 'image')}"
+        f"{suffix}, most recently {latest_id}: {format_problem_counts(affected[latest_id])}"
     )
     message += f". Earlier: {format_names(earlier_ids)}" if earlier_ids else ""
-    yield create_problem(ProblemKind.DETECTORS_LOST, "recent images", message, image_ids=list(affected)[:6])
+    subject = f"recent images{suffix}"
+    yield create_problem(ProblemKind.DETECTORS_LOST, subject, message, image_ids=list(affected)[:6])
 
 
 def _describe_unavailable_files(config: ClusterConfig, status: SiteStatus) -> str:
@@ -160,8 +178,7 @@ def _find_node_problems(node: NodeStatus, status: SiteStatus) -> Iterator[Health
         message = f"{node.name} has refused a peer's batch, because it holds another one for the same image"
         yield create_problem(ProblemKind.BATCHES_DIFFER, node.name, message)
     if node.storage_error:
-        message = f"The storage of {node.name} is failing: {node.storage_error}"
-        yield create_problem(ProblemKind.STORAGE_FAILING, node.name, message)
+        yield create_storage_problem(node.name, node.storage_error)
 
 
 def _find_contact_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[HealthProblem]:

@@ -24,6 +24,8 @@ class Observation(msgspec.Struct, kw_only=True):
     """Those of `node_errors` whose certificate fails verification."""
     cut_off_gateways: set[str] = set()
     """The edge gateways that answer, and get no new batches."""
+    edge_storage_errors: dict[str, str] = {}
+    """By edge gateway."""
     certificate_expiry_times: dict[str, float] = {}
     """By the holder's name."""
     public_certificate_problems: dict[str, str] = {}

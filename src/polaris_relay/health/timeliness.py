@@ -45,6 +45,8 @@ class ImageHealth(msgspec.Struct):
     repaired_statuses: tuple[DetectorStatus, ...] = ()
     """The losses of the batch that supplementary images have repaired."""
     is_withdrawn: bool = False
+    deadline_s: float | None = None
+    """The deadline by which `state` is judged. None if it has changed since, and was not recorded."""
 
     @property
     def remaining_problems(self) -> tuple[ProblemCount, ...]:
@@ -64,7 +66,7 @@ class Timeliness(msgspec.Struct, kw_only=True):
     since: float
     until: float
     deadline_s: float | None
-    """None if the instruments of the images have different deadlines."""
+    """None if the images have different deadlines."""
     due_count: int
     """Science images that have been delivered, have failed or are past their deadline."""
     on_time_share: float | None
@@ -93,6 +95,8 @@ def evaluate_images(
         batch, exposure, image_id = summary.batch, summary.exposure, summary.object_key.object_id
         deadline_s, delivery = config.get_deadline_s(exposure.instrument), batch.delivery if batch else None
         latency_s = delivery.latency_s if delivery else None
+        if delivery and delivery.deadline_s is not msgspec.UNSET:
+            deadline_s = delivery.deadline_s
         if batch and delivery is None:
             elapsed_s = batch.availability_time - exposure.readout_time
         else:
@@ -108,17 +112,19 @@ def evaluate_images(
             )
         elif delivery == UNDELIVERED:
             state = AlertState.UNDELIVERED
-        elif elapsed_s > deadline_s:
-            state = AlertState.LATE
+        elif delivery and delivery.is_on_time:
+            state = AlertState.ON_TIME
         else:
-            state = AlertState.ON_TIME if delivery and delivery.is_on_time else AlertState.UNKNOWN
+            state = AlertState.LATE if elapsed_s > deadline_s else AlertState.UNKNOWN
         is_due = state is not AlertState.NOT_SCIENCE and (
             elapsed_s > deadline_s or state not in (AlertState.PENDING, AlertState.UNDELIVERED)
         )
         is_available = latency_s is not None and state is not AlertState.UNKNOWN
-        return ImageHealth(
+        image = ImageHealth(
             summary, state, elapsed_s, is_available, is_due, repaired_statuses, image_id in withdrawn_ids
         )
+        image.deadline_s = None if state is AlertState.ON_TIME and elapsed_s > deadline_s else deadline_s
+        return image
 
     return list(map(evaluate_image, summaries))
 
@@ -141,14 +147,13 @@ def compute_timeliness(
     images = [image for image in images if not image.is_supplement]
     state_counts = dict.fromkeys(AlertState, 0) | Counter(image.state for image in images)
     due_count = sum(image.is_due for image in images)
-    instruments = {image.summary.exposure.instrument for image in images if image.is_due}
-    deadlines_s = set(map(config.get_deadline_s, instruments or [None]))
+    deadlines_s = {image.deadline_s for image in images if image.is_due} or {config.get_deadline_s(None)}
     batches = (image.summary.batch for image in images)
     outcomes = [batch.outcome for batch in batches if batch and batch.outcome]
     return Timeliness(
         since=since,
         until=until,
-        deadline_s=min(deadlines_s) if len(deadlines_s) == 1 else None,
+        deadline_s=next(iter(deadlines_s)) if len(deadlines_s) == 1 else None,
         due_count=due_count,
         on_time_share=state_counts[AlertState.ON_TIME] / due_count
         if due_count > state_counts[AlertState.UNKNOWN] and not silent_source

@@ -255,7 +255,7 @@ class LedgerCore:
         self.deliveries = DeliveryMonitor(context, self.outages)
         self.stages = StageRecords(context, manifests)
         self.overdue_images = OverdueImageFinder(context, manifests, images, self.stages)
-        self.recent_batches = RecentBatchSelector(batches)
+        self.recent_batches = RecentBatchSelector(batches, context.catalog)
         self._unannounced_keys: deque[ObjectKey] = deque(maxlen=MAX_WINDOW_IMAGES)
         """The latest batches. The active replica may fail before it tells the relays of them."""
         self._awaited_batches: SequenceSet | None = None
@@ -338,6 +338,7 @@ class LedgerCore:
         self._clock_records.handle_tick(now)
         self.deliveries.handle_tick(now)
         self.stages.handle_tick(now)
+        self.recent_batches.handle_tick()
         self.publisher.handle_tick(now)
         self._reconciled_inputs = None
         self._is_busy = now < self._news_time + _NEWS_LIFETIME_S or self._has_pending_work(now)

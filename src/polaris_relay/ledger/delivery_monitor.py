@@ -61,6 +61,7 @@ class DeliveryMonitor:
         wall_time = self._context.get_wall_time()
         outage_name = get_delivery_outage_name(self._context.site)
         if not self.has_live_gateway:
-            self._outages.open_outage(outage_name, wall_time - silence_s)
+            if self._gateway_message_time > -math.inf or not self._outages.is_first_start(wall_time):
+                self._outages.open_outage(outage_name, wall_time - silence_s)
         elif self._gateway_message_time >= self._listening_time:
             self._outages.close_outage(outage_name, wall_time)

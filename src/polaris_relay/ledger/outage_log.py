@@ -34,6 +34,9 @@ class OutageLog:
         self.first_time = msgspec.json.decode(record, type=float)
         """Since when this catalog has had records. 0 if an earlier release created it."""
         self._unseen_links = set(self._link_names)
+        """Those that have not yet been up for `link_timeout_s` without an interruption."""
+        self._up_times: dict[str, float] = {}
+        self._min_uptime_s = config.settings.link_timeout_s
         stored = catalog.list_state(_STATE_PREFIX)
         self._outages = {key: msgspec.json.decode(stored[key], type=LinkOutage) for key in sorted(stored)}
         self._open_keys = {
@@ -42,15 +45,24 @@ class OutageLog:
         for name in self._open_keys.keys() - {*self._link_names, get_delivery_outage_name(site)}:
             self.close_outage(name, wall_time)  # The link has been removed from `config`.
 
+    def is_first_start(self, wall_time: float) -> bool:
+        """Whether the catalog is new, and other nodes may still be starting."""
+        return self.first_time == self._start_time and wall_time <= self._start_time + _STARTUP_GRACE_S
+
     def list_outages(self) -> list[LinkOutage]:
         return list(self._outages.values())
 
     def record_view(self, view: NetworkView, wall_time: float, *, has_majority: bool = True) -> None:
         """Open and close outages to match `view`. Call this periodically, even if `view` is unchanged."""
         for name in self._link_names:
-            if name in view.live_links:
+            up_time = self._up_times.pop(name, wall_time)
+            if wall_time >= up_time + self._min_uptime_s:
                 self._unseen_links.discard(name)
-                self.close_outage(name, wall_time)
+            if name in view.live_links:
+                self._up_times[name] = up_time
+                if name in self._open_keys:
+                    self._unseen_links.discard(name)
+                    self.close_outage(name, wall_time)
             elif not has_majority:
                 continue  # An isolated replica sees no link, although its siblings may.
             elif name not in self._unseen_links:

@@ -18,6 +18,7 @@ from polaris_relay.ledger.summaries import (
     select_newest,
 )
 from polaris_relay.model.api import (
+    PIPELINE_NOT_INSTALLED,
     CopyState,
     Milestone,
     NodeStatus,
@@ -76,6 +77,8 @@ def get_object_status(
         )
         if core.ingest and submission and core.ingest.is_waiting_for_space(key, now):
             reason = f"the disk is full, so the summit refuses uploads; {reason}"
+        elif core.ingest and core.ingest.was_refused_for_space(key):
+            reason = f"the summit refused uploads for lack of space, and has space for them now; {reason}"
         if core.ingest and (rival_count := core.ingest.count_rival_files(key, missing_names)):
             reason += f"; {rival_count} of them were uploaded for another submission"
     elif contents.is_contested:
@@ -255,6 +258,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         missing_second_copy_count=len(core.second_copies.missing) if core.holdings.has_all_relays else 0,
         has_live_gateway=core.deliveries.has_live_gateway,
         recent_batches=recent_batches,
+        unlisted_instrument_count=core.recent_batches.unlisted_instrument_count,
     )
 
 
@@ -387,7 +391,17 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
         if report := core.holdings.reports.get(name):
             status.free_bytes, status.capacity_bytes = report.free_bytes, report.capacity_bytes
             status.storage_error = report.faults[-1].cause if report.faults else None
+            absent_ids = _list_required_pipelines(core) - set(report.pipeline_ids)
+            status.pipeline_errors = dict.fromkeys(sorted(absent_ids), PIPELINE_NOT_INSTALLED)
     return status
+
+
+def _list_required_pipelines(core: LedgerCore) -> set[str]:
+    """Return the pipelines that new images are pinned to, if this site processes images."""
+    config = core.context.config
+    if core.context.site not in config.processing_sites:
+        return set()
+    return set(map(core.pipelines.get_active_pipeline, [None, *config.instruments]))
 
 
 def _summarize_contents(

@@ -35,6 +35,8 @@ from polaris_relay.model.watchers import WatcherProblems
 TICKET_HEADER = "Polaris-Ticket"
 DIGEST_HEADER = "Polaris-Digest"
 MANIFEST_MERGES_PATH = "/v1/manifest-merges"
+PIPELINE_NOT_INSTALLED = "new images need it, and it is not installed"
+"""A value of `NodeStatus.pipeline_errors`."""
 
 _MAX_COMMIT_TIME = 2e11
 """Above every `UnixTime`, and before the year 9999."""
@@ -327,6 +329,8 @@ class Liveness(msgspec.Struct, omit_defaults=True):
     """True at an edge gateway that gets no new batches. No ledger can report that."""
     certificate_problem: str | None = None
     """What is wrong with a gateway's public certificate."""
+    storage_error: str | None = None
+    """Why the disk of an edge gateway is failing now."""
 
 
 class NodeStatus(msgspec.Struct):
@@ -397,7 +401,12 @@ class SiteStatus(msgspec.Struct):
     has_live_gateway: bool = True
     """False at a processing site that has contact with no gateway of any site."""
     recent_batches: dict[str, BatchSummary] = {}
-    """The newest batches by image ID, newest first. Each is followed by those of its supplements."""
+    """The newest batches by image ID, and then the newest of each instrument with detector problems.
+
+    Those of one instrument are newest first. Each is followed by those of its supplements.
+    """
+    unlisted_instrument_count: int = 0
+    """The instruments with detector problems that `recent_batches` omits."""
     active_ledger: str | None = None
     """The site's active replica, as the answering ledger sees it."""
     second_copy_count: int = 0

@@ -11,6 +11,8 @@ class Delivery(msgspec.Struct, frozen=True):
     """From readout. None while no gateway has reported the batch."""
     is_on_time: bool = False
     """Whether the gateway knew the batch's monotonic age, and that was below the deadline."""
+    deadline_s: float | msgspec.UnsetType = msgspec.UNSET
+    """The deadline that applied then. Release 0.7.0 does not record it."""
 
 
 UNDELIVERED = Delivery()

@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -20,14 +20,21 @@ def get_delivery_outage_name(site: str) -> str:
     return f"{site} to any gateway"
 
 
-def merge_outages(outages: Iterable[LinkOutage]) -> list[LinkOutage]:
-    """Join the overlapping outages of each link, such as those seen from its two ends. Oldest first."""
+def merge_outages(
+    outages: Iterable[LinkOutage], min_uptimes_s: Mapping[str, float] | None = None
+) -> list[LinkOutage]:
+    """Join the overlapping outages of each link, such as those seen from its two ends. Oldest first.
+
+    A link that fails again within its `min_uptimes_s` has not returned. One end can take a connection that
+    the other has already closed for a new session.
+    """
     merged: list[LinkOutage] = []
     for outage in sorted(outages, key=lambda outage: (outage.link, outage.start_time)):
+        min_uptime_s = min_uptimes_s.get(outage.link, 0.0) if min_uptimes_s else 0.0
         if (
             merged
             and merged[-1].link == outage.link
-            and outage.start_time <= (merged[-1].end_time or math.inf)
+            and outage.start_time <= (merged[-1].end_time or math.inf) + min_uptime_s
         ):
             end_time = max(merged[-1].end_time, outage.end_time, key=lambda time: time or math.inf)
             merged[-1] = LinkOutage(outage.link, merged[-1].start_time, end_time)

@@ -67,8 +67,9 @@ async def serve_subscribers(
     certificate = CertificateSelector(node.public_certificate, context, fetch_certificate)
 
     def get_liveness() -> Liveness:
-        is_cut_off = node.site in config.edge_sites and not worker.state.is_receiving
-        return Liveness("alive", is_cut_off, certificate.state.problem)
+        is_edge, state = node.site in config.edge_sites, worker.state
+        storage_error = "cannot store batches" if is_edge and not state.is_writable else None
+        return Liveness("alive", is_edge and not state.is_receiving, certificate.state.problem, storage_error)
 
     app = create_application(worker)
     add_monitoring_routes(

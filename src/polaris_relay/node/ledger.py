@@ -100,8 +100,8 @@ class Ledger:
             if node.name == self._node_name:
                 node.storage_error = self.driver.storage_error or node.storage_error
             elif node.is_up and (telemetry := self._telemetry.get(node.name)):
-                node.counters, node.pipeline_errors = telemetry.counters, telemetry.pipeline_errors
-                node.disk_history = telemetry.disk_history
+                node.counters, node.disk_history = telemetry.counters, telemetry.disk_history
+                node.pipeline_errors = node.pipeline_errors | telemetry.pipeline_errors
                 for link in telemetry.links:
                     links.setdefault(link.name, []).append(link)
         status.links = [_merge_links(ends) for ends in links.values()]

@@ -74,13 +74,16 @@ class DeliveryLog:
             instrument = summary.exposure.instrument if summary.exposure else None
             deadline_s = self._config.get_deadline_s(instrument)
             if readout is not None and now - readout < deadline_s:
-                self._merge_record(header.sequence, Delivery(max(now - readout, 0.0), is_on_time=True), None)
+                delivery = Delivery(max(now - readout, 0.0), is_on_time=True, deadline_s=deadline_s)
+                self._merge_record(header.sequence, delivery, None)
             elif summary.delivery is not None:  # Otherwise an earlier release may have delivered it.
                 # The monotonic age of a late batch is a lower bound.
                 camera_time = camera_clock.estimate_time(instrument, wall_time, now)
                 latency_s = max(camera_time, summary.commit_time or 0.0) - header.readout_time
                 age_s = 0.0 if readout is None else now - readout
-                self._merge_record(header.sequence, Delivery(max(latency_s, age_s)), None)
+                self._merge_record(
+                    header.sequence, Delivery(max(latency_s, age_s), deadline_s=deadline_s), None
+                )
 
     def handle_advertisement(self, source: str, advertisement: BatchAdvertisement) -> None:
         self._old_gateways.discard(source)
@@ -92,7 +95,9 @@ class DeliveryLog:
             self._echoes[source] = advertisement.deliveries
         if unconfirmed := self._unconfirmed.get(source):
             for sequence, delivery in advertisement.echoed_deliveries or ():
-                if unconfirmed.get(sequence) == delivery:
+                sent = unconfirmed.get(sequence)
+                # A ledger of release 0.7.0 echoes no `deadline_s`.
+                if sent and (sent.latency_s, sent.is_on_time) == (delivery.latency_s, delivery.is_on_time):
                     del unconfirmed[sequence]
 
     def list_unconfirmed_records(self, peer_name: str) -> DeliveryRecords:

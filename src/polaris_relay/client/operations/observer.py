@@ -26,6 +26,8 @@ class _SiteRecords(msgspec.Struct):
     images: dict[ObjectKey, ObjectSummary] = {}
     listing_time: float = -math.inf
     """When `images` was last listed for the whole of TIMELINESS_RANGE_S, on the monotonic clock."""
+    update_time: float = math.inf
+    """When the newest of `images` were last requested with success, on the same clock."""
 
 
 class HealthObserver:
@@ -34,14 +36,18 @@ class HealthObserver:
     def __init__(self, client: AsyncOperatorClient) -> None:
         self._client = client
         self._records: dict[str, _SiteRecords] = {}
+        self.data_monotonic = -math.inf
+        """When the oldest reply behind the last result of `observe_health` was requested."""
 
     async def observe_health(self) -> ClusterHealth:
+        start_time = time.monotonic()
         observation = await self.observe_nodes()
         ledgers = select_ledgers(observation.ledger_statuses)
         await asyncio.gather(
             *(self._update_records(site, ledger) for site, ledger in ledgers.items()),
         )
         self._records = {site: records for site, records in self._records.items() if site in ledgers}
+        self.data_monotonic = min([start_time, *(records.update_time for records in self._records.values())])
         images = {site: list(records.images.values()) for site, records in self._records.items()}
         observation.images = merge_listings(images, list(self._client.config.sites))
         observation.time = time.time()
@@ -76,6 +82,8 @@ class HealthObserver:
                 liveness = await self._client.connections.request_json(name, request, Liveness)
                 if liveness.is_cut_off:
                     observation.cut_off_gateways.add(name)
+                if liveness.storage_error is not None:
+                    observation.edge_storage_errors[name] = liveness.storage_error
                 if liveness.certificate_problem is not None:
                     observation.public_certificate_problems[name] = liveness.certificate_problem
             else:
@@ -98,11 +106,11 @@ class HealthObserver:
             newest = await client.list_objects(site, kind, limit=NEWEST_IMAGE_COUNT, ledger=ledger)
             images = {image.object_key: image for image in newest}
             if now < records.listing_time + _FULL_LISTING_INTERVAL_S:
-                self._records[site] = _SiteRecords(records.images | images, records.listing_time)
+                self._records[site] = _SiteRecords(records.images | images, records.listing_time, now)
             else:
                 older = await list_site_objects(client, site, kind, time.time() - TIMELINESS_RANGE_S, None)
                 images |= {image.object_key: image for image in older}
-                self._records[site] = _SiteRecords(images, now)
+                self._records[site] = _SiteRecords(images, now, now)
 
 
 async def fetch_health(client: AsyncOperatorClient) -> ClusterHealth:

@@ -39,6 +39,7 @@ _CLUSTER_START_S = 15.0
 class InstrumentReport(msgspec.Struct):
     instrument: str | None
     deadline_s: float
+    """That of the newest due image."""
     image_count: int
     timeliness: Timeliness
     latency_s: dict[str, float]
@@ -172,11 +173,14 @@ def create_report(
             if image.remaining_problems
         },
         outages=merge_outages(
-            outage
-            for outage in outages
-            if outage.start_time < until
-            and (outage.end_time or wall_time) > since
-            and outage.end_time != outage.start_time
+            (
+                outage
+                for outage in outages
+                if outage.start_time < until
+                and (outage.end_time or wall_time) > since
+                and outage.end_time != outage.start_time
+            ),
+            dict.fromkeys(config.links, config.settings.link_timeout_s),
         ),
         copy_counts_by_site={
             site: dict.fromkeys(CopyState, 0) | dict(Counter(summary.copies[site] for summary in summaries))
@@ -192,16 +196,19 @@ def _create_instrument_reports(
     images_by_instrument = defaultdict(list)
     for image in images:
         images_by_instrument[image.summary.exposure.instrument].append(image)
-    reports = [
-        InstrumentReport(
-            instrument,
-            config.get_deadline_s(instrument),
-            sum(not image.is_supplement for image in own_images),
-            compute_timeliness(config, own_images, silent_sites, since, until),
-            _summarize_latencies(own_images),
+    reports = []
+    for instrument, own_images in images_by_instrument.items():
+        due_images = (image for image in reversed(own_images) if image.is_due and not image.is_supplement)
+        deadlines_s = filter(None, (image.deadline_s for image in due_images))
+        reports.append(
+            InstrumentReport(
+                instrument,
+                next(deadlines_s, config.get_deadline_s(instrument)),
+                sum(not image.is_supplement for image in own_images),
+                compute_timeliness(config, own_images, silent_sites, since, until),
+                _summarize_latencies(own_images),
+            )
         )
-        for instrument, own_images in images_by_instrument.items()
-    ]
 
     def rank_report(report: InstrumentReport) -> tuple[float, float]:
         due_count, counts = report.timeliness.due_count, report.timeliness.state_counts

@@ -94,6 +94,7 @@ class IngestCore:
         self.list_unsealed_keys = objects.list_unsealed_keys
         self.may_seal_files = objects.may_seal_files
         self.is_waiting_for_space = self._planner.is_waiting_for_space
+        self.was_refused_for_space = self._planner.was_refused_for_space
         self.seal_due_objects = self._sealer.seal_due_objects
         self.abandon_files = abandoner.abandon_files
         self.find_abandonable_files = abandoner.find_abandonable_files

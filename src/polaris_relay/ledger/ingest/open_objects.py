@@ -68,6 +68,10 @@ class OpenObject:
     """Until then, arriving files postpone the next query."""
     refusing_relays: set[str] = field(default_factory=set)
     """Those whose last complete report says that they have no space for a file."""
+    was_refused: bool = False
+    """Whether a relay or this process has refused an upload for space, and no plan has fitted since."""
+    declared_bytes: int = 0
+    """The largest `Declaration.total_bytes` that this process has received."""
     due_time: float | None = None
     """Since when a manifest has been due."""
 
@@ -303,6 +307,7 @@ class OpenObjects:
             open_object.refusing_relays.discard(relay)
             if report.lacks_space:
                 open_object.refusing_relays.add(relay)
+                open_object.was_refused = True
             open_object.files_by_relay[relay], open_object.has_report = set(), True
             self._changed_objects.add(open_object)
         for submission_id, files in report.files_by_submission.items():

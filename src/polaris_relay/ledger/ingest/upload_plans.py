@@ -13,6 +13,7 @@ from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
 from polaris_relay.model.api import Declaration, Upload, UploadPlan
+from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 
@@ -44,10 +45,25 @@ class UploadPlanner:
         self._holdings.expected_bytes = self._space_grants.estimate_upload_bytes(now)
 
     def is_waiting_for_space(self, key: ObjectKey, now: float) -> bool:
-        """Whether the object is queued for a grant, or a relay refuses one of its files."""
+        """Whether the object is queued for a grant, or was refused and does not fit yet."""
         open_object = self._open_objects.objects.get(key)
         is_refused = open_object and open_object.refusing_relays & self._list_responsive_relays()
-        return bool(is_refused) or self._space_grants.is_waiting(key, now)
+        if is_refused or self._space_grants.is_waiting(key, now):
+            return True
+        return self.was_refused_for_space(key) and not self._has_space(key)
+
+    def was_refused_for_space(self, key: ObjectKey) -> bool:
+        """It stays True after the camera has stopped its retries."""
+        return (open_object := self._open_objects.objects.get(key)) is not None and open_object.was_refused
+
+    def _has_space(self, key: ObjectKey) -> bool:
+        """Whether the missing files of the open object `key` fit, or no relay has reported its space."""
+        count, free_sizes = self._count_missing_files(key), self._list_free_bytes()
+        if not (count and free_sizes):
+            return True
+        missing_bytes = self._open_objects.objects[key].declared_bytes - self._sum_stored_bytes(key)
+        missing_bytes = missing_bytes if missing_bytes > 0 else round(count * self._space_grants.file_bytes)
+        return missing_bytes <= sum(free_sizes) and missing_bytes / count <= max(free_sizes)
 
     def find_held_files(self, key: ObjectKey, contents: ObjectContents) -> set[FileKey]:
         """Return the sealed and the uploaded files that need no further upload."""
@@ -132,10 +148,18 @@ class UploadPlanner:
             is_fresh=is_recent and exposure.is_science,
             readout_time=exposure.readout_time,
         )
+        if open_object := self._open_objects.objects.get(key):
+            open_object.declared_bytes = max(open_object.declared_bytes, declaration.total_bytes or 0)
         if self._context.replicas.is_active or not self._holdings.reports:
-            self._space_grants.request_grant(request, self._list_free_bytes(), now)
+            try:
+                self._space_grants.request_grant(request, self._list_free_bytes(), now)
+            except StorageFullError:
+                if open_object:
+                    open_object.was_refused = True
+                raise
+            if open_object and open_object.was_refused:
+                open_object.was_refused = not self._has_space(key)
         else:
-            open_object = self._open_objects.objects.get(key)
             is_reserved = open_object is None or open_object.is_known_to_active
             self._space_grants.check_spare_space(
                 request, self._list_free_bytes(), now, is_reserved=is_reserved
