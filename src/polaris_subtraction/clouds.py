@@ -21,6 +21,7 @@ _MAX_FADED_RATIO = 0.8
 """A star has faded if it has less than this share of its expected flux."""
 _MIN_FADED_COUNT = 2
 """A cloud over one star gives the same pixels as a variable star."""
+_MIN_GROUP_COUNT = 4
 _NEIGHBOR_COUNT = 3
 _CELLS_PER_AXIS = 16
 _MIN_STAR_SIGMA = 20
@@ -81,9 +82,16 @@ def find_clouded_stars(detections: Detections, difference: Difference, match: Ma
     return (points, np.where(is_clouded, ratios, 1)) if is_clouded.any() else None
 
 
-def estimate_transparencies(stars: CloudedStars, targets: Points) -> Column:
+def flag_clouded_points(stars: CloudedStars, targets: Points) -> NDArray[np.bool_]:
+    """Flag the targets beside a group of faded stars that is too large to be variable stars by chance."""
     points, ratios = stars
-    return np.asarray(ratios[_find_nearest(points, targets, _NEIGHBOR_COUNT)].min(axis=-1))
+    is_faded = ratios < 1
+    is_linked = np.zeros((len(points),) * 2, np.bool_)
+    np.put_along_axis(is_linked, _find_nearest(points, points, _NEIGHBOR_COUNT + 1), True, axis=1)
+    is_linked = (is_linked | is_linked.T) & is_faded & is_faded[:, None]
+    paths = np.linalg.matrix_power(is_linked.astype(np.float32), _MIN_GROUP_COUNT - 1)
+    is_clouded = np.count_nonzero(paths, axis=1) >= _MIN_GROUP_COUNT
+    return np.asarray(is_clouded[_find_nearest(points, targets, _NEIGHBOR_COUNT)].any(axis=-1))
 
 
 def map_transparency(
@@ -97,5 +105,6 @@ def map_transparency(
     if match.flux_variation:
         values *= match.flux_variation(targets.ravel()).reshape(values.shape)
     if stars:
-        values *= estimate_transparencies(stars, targets)
+        points, ratios = stars
+        values *= ratios[_find_nearest(points, targets, _NEIGHBOR_COUNT)].min(axis=-1)
     return values

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import AlertFlag, Detections, Image
 from polaris_subtraction.background import compute_median
-from polaris_subtraction.clouds import estimate_transparencies, find_clouded_stars, map_transparency
+from polaris_subtraction.clouds import find_clouded_stars, flag_clouded_points, map_transparency
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.edges import UNMEASURED_BORDER_PIXELS
 from polaris_subtraction.matching import Match
@@ -135,7 +135,7 @@ def add_searched_area(
         limit = limit and limit / float(transparencies[~is_obscured].min(initial=1))
     if stars:
         points = np.asarray(detections.x) + 1j * np.asarray(detections.y)
-        is_clouded = estimate_transparencies(stars, points) < 1
+        is_clouded = flag_clouded_points(stars, points)
         flags = AlertFlag.SCALE_UNMEASURED.value * is_clouded | np.asarray(0 if flags is None else flags, int)
     return replace(
         detections,
