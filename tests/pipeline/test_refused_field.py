@@ -2,13 +2,14 @@
 
 from pathlib import Path
 
-from tests.expected_failures import parametrize_trigger
+import pytest
+
 from tests.pipeline.frames import process_files
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
 
 
-@parametrize_trigger("frame_name", "reference", "science", "K763: the registration refuses the right field")
+@pytest.mark.parametrize("frame_name", ["reference", "science"])
 def test_frame_of_the_reference_field_is_subtracted(frame_name):
     reply = process_files(
         DATA_DIRECTORY / f"k763-{frame_name}.fits.fz", DATA_DIRECTORY / "k763-reference.fits.fz"

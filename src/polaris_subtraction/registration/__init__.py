@@ -12,18 +12,20 @@ from polaris_subtraction.matching import STAR_COUNT, Match, match_images, match_
 from polaris_subtraction.registration.binning import bin_image, unbin_match
 from polaris_subtraction.registration.evidence import (
     MIN_BLOCK_COUNT,
+    has_reference_sources,
     match_extended_light,
+    removes_most_blocks,
     verify_registration,
 )
 from polaris_subtraction.registration.resampling import resample_image
-from polaris_subtraction.registration.search import Registration, find_registration
+from polaris_subtraction.registration.search import Registration, UnpairedSourcesError, find_registration
 from polaris_subtraction.registration.transforms import (
     create_wcs_transform,
     get_translation,
     measure_pixel_size,
 )
 from polaris_subtraction.samples import get_window
-from polaris_subtraction.stars import find_star_candidates, get_positions
+from polaris_subtraction.stars import find_star_candidates, get_points, get_positions
 
 __all__ = ["align_by_headers", "register_and_match", "register_reference"]
 
@@ -71,7 +73,7 @@ def _match_by_search(
 
 
 def _match_binned_images(science: Image, reference: Image, match: Match) -> Match | None:
-    """Return the match at the binning factor that measures the most stars, if it measures enough."""
+    """Return the match at the binning factor that measures the most stars."""
     best = None
     for factor in _BINNING_FACTORS:
         if min(science.pixels.shape + reference.pixels.shape) < factor * _MIN_BINNED_SIDE:
@@ -81,7 +83,7 @@ def _match_binned_images(science: Image, reference: Image, match: Match) -> Matc
             binned = match_images(*images)
             if not binned.is_uniform:
                 binned = _match_by_search(*images, binned, find_registration(*images, binned))[1]
-            if binned.is_measured and binned.star_count >= (best.star_count + 1 if best else _MIN_STAR_COUNT):
+            if binned.is_measured and binned.star_count > (best.star_count if best else 0):
                 best = unbin_match(binned, factor, match)
     return best
 
@@ -101,24 +103,65 @@ def _shows_defocus(binned: Match, unbinned: Match) -> bool:
     return binned.star_count > unbinned.star_count and (is_wider or not unbinned.is_measured)
 
 
+def _apply_binned_match(science: Image, reference: Image, binned: Match) -> tuple[Image, Match]:
+    if transform := binned.resampling_transform:
+        reference = resample_image(reference, binned.reference_sky, transform, science.pixels.shape)
+    return reference, binned
+
+
+def _confirm_by_pixels(
+    science: Image, reference: Image, match: Match, error: UnpairedSourcesError, binned: Match | None
+) -> tuple[Image, Match]:
+    """Faint stars, and those on a nebula, can be in the list of only one image. Raises `error` otherwise."""
+    pairs = [
+        _match_by_search(science, reference, match, replace(item, paired_sources=item.expected_sources))
+        for item in error.candidates
+    ]
+    pairs += [_apply_binned_match(science, reference, binned)] if binned else []
+    for registered, candidate in sorted(pairs, key=lambda pair: -pair[1].star_count):
+        with contextlib.suppress(InvalidInputError):
+            if has_reference_sources(science, registered, candidate):
+                return registered, candidate
+    raise error
+
+
 def _search_match(science: Image, reference: Image, match: Match) -> tuple[Image, Match]:
     try:
         registration = find_registration(science, reference, match)
-    except InvalidInputError:
-        if (binned := _match_binned_images(science, reference, match)) is None:
-            raise
-    else:
-        registered, refined = _match_by_search(science, reference, match, registration)
-        if not _may_be_defocused(reference, registration, refined):
-            return registered, refined
+    except InvalidInputError as error:
         binned = _match_binned_images(science, reference, match)
-        if binned is None or not _shows_defocus(binned, refined):
-            return registered, refined
-    if binned.resampling_transform:
-        reference = resample_image(
-            reference, match.reference_sky, binned.resampling_transform, science.pixels.shape
+        if binned and binned.star_count >= _MIN_STAR_COUNT:
+            return _apply_binned_match(science, reference, binned)
+        if isinstance(error, UnpairedSourcesError):
+            return _confirm_by_pixels(science, reference, match, error, binned)
+        raise
+    registered, refined = _match_by_search(science, reference, match, registration)
+    if _may_be_defocused(reference, registration, refined):
+        binned = _match_binned_images(science, reference, match)
+        if binned and binned.star_count >= _MIN_STAR_COUNT and _shows_defocus(binned, refined):
+            return _apply_binned_match(science, reference, binned)
+    return registered, refined
+
+
+def _verify_or_rematch(science: Image, reference: Image, match: Match) -> Match:
+    """A few variable stars can agree on a flux scale by chance. The other stars then give the match."""
+    try:
+        verify_registration(science, reference, match)
+    except InvalidInputError:
+        points, rejected = get_points(match.measured_positions), get_points(match.star_positions)
+        others = points[(np.abs(points[:, None] - rejected) > 1).all(axis=1)]
+        second = replace(
+            match_known_stars(science, reference, match, others, match.offset),
+            measured_positions=match.measured_positions,
+            offset_variation=match.offset_variation,
+            resampling_error=match.resampling_error,
+            resampling_transform=match.resampling_transform,
+            pixel_area=match.pixel_area,
         )
-    return reference, binned
+        if not (second.is_measured and removes_most_blocks(science, reference, second)):
+            raise
+        return second
+    return match
 
 
 def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
@@ -142,7 +185,7 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
     )
     noise += 1e-5 * np.nanmax(peaks, initial=0)
     if np.count_nonzero(peaks > _MIN_BLOCK_SIGMA * noise) >= MIN_BLOCK_COUNT:
-        verify_registration(science, reference, match)
+        match = _verify_or_rematch(science, reference, match)
     # Extended light, such as a nebula, calibrates the subtraction in place of the missing stars.
     if len(extended := blocks[floors > _MIN_BLOCK_SIGMA * noise]) >= MIN_BLOCK_COUNT:
         match = match_extended_light(science, reference, match, extended)

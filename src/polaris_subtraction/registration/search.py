@@ -6,7 +6,7 @@ too few stars.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -56,6 +56,8 @@ class Registration:
     transform: Transform
     paired_sources: Points
     """Sources of the science image that `transform` puts on a source of the reference, brightest first."""
+    expected_sources: Points
+    """The science points of the reference's sources, brightest first."""
     science_count: int
     """Sources of the science image on defined pixels of the reference."""
     reference_count: int
@@ -72,21 +74,19 @@ class Registration:
             return True
         return pair_count >= _TRIANGLE_STAR_COUNT and self.significant_count > share * min(counts)
 
-    def refuse_another_field(self, shape: Shape) -> None:
-        """Raise InvalidInputError if this unconfirmed transform leaves too many sources unpaired."""
-        if self._needs_confirmation(shape):
-            raise InvalidInputError(
-                "cannot register the reference: no offset, rotation or scale matches its "
-                f"{self.reference_count} sources to the science image's {self.science_count}: "
-                "it shows another field, or this is an exposure without stars"
-            )
-
-    def _needs_confirmation(self, shape: Shape) -> bool:
+    def needs_confirmation(self, shape: Shape) -> bool:
+        """Return whether this unconfirmed transform leaves too many sources unpaired."""
         counts = self.science_count, self.reference_count
         is_doubtful = sum(counts) >= _MIN_UNPAIRED_SOURCES or get_translation(self.transform, shape) is None
         if is_doubtful and min(counts) - len(self.paired_sources) >= _TRIANGLE_STAR_COUNT:
             return True
         return self.reference_count >= _MIN_UNPAIRED_REFERENCE_SOURCES
+
+
+class UnpairedSourcesError(InvalidInputError):
+    """The lists of sources confirm no transform. The pixels may still confirm one of `candidates`."""
+
+    candidates: Sequence[Registration] = ()
 
 
 def _bound_chance_count(expected_count: float, trial_count: int) -> int:
@@ -157,8 +157,9 @@ class _StarLists:
         return Registration(
             transform,
             paired_sources=self._pair_stars(transform, _CONFIRMATION_RADIUS_PIXELS)[0],
+            expected_sources=(expected := inverse(self._targets))[flag_inside(expected, self._shape)],
             science_count=science_count,
-            reference_count=_count_defined(self._science, inverse(self._targets)),
+            reference_count=_count_defined(self._science, expected),
             chance_count=fitted_count + _bound_chance_count(science_count * covered_share, trial_count),
         )
 
@@ -214,5 +215,12 @@ def find_registration(science: Image, reference: Image, match: Match) -> Registr
             f"{_measure_separation_degrees(science, reference):.3g} degrees apart"
         )
     best = max(solutions[: len(priors)], key=lambda solution: len(solution.paired_sources))
-    best.refuse_another_field(shape)
+    if best.needs_confirmation(shape):
+        error = UnpairedSourcesError(
+            "cannot register the reference: no offset, rotation or scale matches its "
+            f"{best.reference_count} sources to the science image's {best.science_count}: "
+            "it shows another field, or this is an exposure without stars"
+        )
+        error.candidates = [best, *solutions[len(priors) :][-1:]]
+        raise error
     return best
