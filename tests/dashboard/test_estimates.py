@@ -14,7 +14,12 @@ from tests.health.test_model import CONFIG, observe_cluster
 
 @pytest.mark.parametrize(
     ("sent_bytes", "expected_rate"),
-    [([900], 0), ([900, 1000, 1100], 100), ([900, 1000, 0, 50], 50), ([0, 900, 900, 900, 900, 900, 900], 0)],
+    [
+        ([900], None),
+        ([900, 1000, 1100], 100),
+        ([900, 1000, 0, 50], 50),
+        ([0, 900, 900, 900, 900, 900, 900], 0),
+    ],
     ids=["one sample", "steady", "counter reset", "burst outside the window"],
 )
 def test_link_rate_follows_the_counter(sent_bytes, expected_rate):
@@ -23,6 +28,22 @@ def test_link_rate_follows_the_counter(sent_bytes, expected_rate):
         link = LinkStatus("link", True, None, None, {"BULK": value}, "bbr")
         rates.add_status(SimpleNamespace(nodes=[], links=[link]), now)
     assert rates.get_rate(("link", "bulk")) == expected_rate
+
+
+def test_samples_that_are_further_apart_than_the_window_give_a_rate():
+    rates = estimates.CounterRates()
+    for now in (0, 14, 28):
+        link = LinkStatus("link", True, None, None, {"BULK": 100 * now}, "bbr")
+        rates.add_status(SimpleNamespace(nodes=[], links=[link]), now)
+    assert rates.get_rate(("link", "bulk")) == 100
+
+
+def test_first_snapshot_has_unknown_rates():
+    collector, health = Collector(SimpleNamespace(config=CONFIG)), evaluate_health(CONFIG, observe_cluster())
+    collector._record_samples(health, 0)
+    snapshot = collector._create_snapshot(health)
+    assert snapshot.forecasts["main"].incoming_bytes_per_s is None
+    assert snapshot.link_rates["summit-base"]["bulk"] is None
 
 
 @pytest.mark.parametrize(("now", "expected_rate"), [(70, 100), (104, 100), (175, 50), (5000, 0)])

@@ -9,15 +9,16 @@ import pytest
 
 from polaris_relay.security.tokens import parse_token_id
 from tests.end_to_end.cli_cluster import CliCluster
+from tests.expected_failures import parametrize_trigger
 from tests.polling import block_until
 
 TOPOLOGY = '[sites.asia]\nrole = "edge"\n'
 
 
-def request_edge(cli, path, token=None):
+def request_edge(cli, path, token=None, site="asia"):
     """Return the status and the response of the edge gateway. The library would try other gateways too."""
     description = cli.description
-    (url,) = description["sites"]["asia"]["gateway_urls"]
+    (url,) = description["sites"][site]["gateway_urls"]
     context = ssl.create_default_context(cafile=description["ca_certificate"])
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
@@ -56,8 +57,9 @@ def set_edge_links(cli, state):
         cli.read_output("cluster", "link", name, "--state", state)
 
 
-@pytest.fixture
-def cli(tmp_path):
+@pytest.fixture(scope="module")
+def cli(tmp_path_factory):
+    tmp_path = tmp_path_factory.mktemp("edge")
     cli = CliCluster(tmp_path)
     (topology_path := tmp_path / "topology.toml").write_text(TOPOLOGY)
     options = "--profile", "tiny", "--network", "proxy", "--relays-per-site", 1, "--topology", topology_path
@@ -66,6 +68,19 @@ def cli(tmp_path):
         block_until(lambda: (cli.directory / "cluster.json").exists() or process.poll() is not None)
         cli.read_output("reference", "add", cli.frames_directory / "sky", "--reference-id", "sky")
         yield cli
+
+
+@parametrize_trigger("site", "main", "asia", "K995: no ledger lists images for an edge gateway")
+def test_listing_of_a_current_gateway_is_complete(cli, site):
+    def get_http_status(path):
+        with request_edge(cli, path, site=site) as response:
+            return response.status
+
+    block_until(lambda: get_http_status("/v1/alerts?format=json") == 200)
+    if site == "main":
+        block_until(lambda: get_http_status("/v1/images") == 200)
+    else:
+        assert get_http_status("/v1/images") == 200
 
 
 def test_edge_site_serves_subscribers_through_failures_and_is_no_custodian(cli):

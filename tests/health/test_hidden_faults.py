@@ -13,7 +13,9 @@ from playwright.async_api import expect
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.dashboard import routes
 from polaris_relay.dashboard.server import serve_dashboard
+from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.node.upload_service import _REFUSAL_TTL_S
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
 from tests.gateway.session import list_processes
@@ -151,3 +153,7 @@ async def test_image_that_does_not_fit_at_the_summit_waits_for_space(observatory
     finally:
         upload.cancel()
         await asyncio.wait([upload])
+    await asyncio.sleep(REQUEST_TIMEOUT_S + _REFUSAL_TTL_S + 3)
+    await check_reason()
+    await expect(observatory.page.locator("[data-site=summit] .badges")).to_contain_text("no space")
+    assert "Resolved: Site summit has no space" not in await observatory.read_page("#events")

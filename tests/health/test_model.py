@@ -7,7 +7,7 @@ from polaris_relay.config.cluster import SiteRole
 from polaris_relay.health.cluster import evaluate_health
 from polaris_relay.health.sites import Backlog, Observation, describe_unprocessed
 from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
-from polaris_relay.model.api import BatchInputs, BatchSummary, LinkStatus, NodeStatus, SiteStatus
+from polaris_relay.model.api import BatchInputs, BatchSummary, CopyState, LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
@@ -98,6 +98,17 @@ def test_backlog_has_the_mean_size_once_for_each_image_without_a_manifest(report
             lacking_image_counts={"main": 1},
         )
     assert evaluate_health(CONFIG, observation).sites["main"].backlog == Backlog(4, 400, is_estimate=False)
+
+
+@pytest.mark.parametrize(("image_count", "size_bytes"), [(1, 2000), (2, 4000)])
+def test_backlog_has_the_size_of_its_own_images(image_count, size_bytes):
+    images = [replace(create_summary(f"i{index}", index, 1), total_bytes=10) for index in range(4)]
+    images[0].total_bytes, images[0].copies["main"] = 2000, CopyState.MISSING
+    observation = replace(observe_cluster(), images=images)
+    for name in MAIN_LEDGERS:
+        observation.ledger_statuses[name].lacking_image_counts["main"] = image_count
+    backlog = evaluate_health(CONFIG, observation).sites["main"].backlog
+    assert (backlog.size_bytes, backlog.is_size_estimate) == (size_bytes, image_count > 1)
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,8 @@ _MAX_NAMED_FILES = 20
 
 def _format_backlog(backlog: Backlog) -> str:
     prefix = "about " if backlog.is_estimate else ""
-    return f"{prefix}{backlog.image_count:,} ({format_bytes(backlog.size_bytes)})"
+    size_prefix = "about " if backlog.is_size_estimate and not backlog.is_estimate else ""
+    return f"{prefix}{backlog.image_count:,} ({size_prefix}{format_bytes(backlog.size_bytes)})"
 
 
 def _format_held_images(status: SiteStatus) -> str:
@@ -89,7 +90,8 @@ def _format_latency(health: ClusterHealth) -> str | None:
     if image.state is AlertState.UNKNOWN:
         return f"unknown ({image.summary.object_key.object_id})"
     duration = f"{image.elapsed_s:.1f} s{'' if image.is_available else ' so far'}"
-    return f"{duration} ({image.summary.object_key.object_id}: {image.state.replace('_', ' ')})"
+    state = "withdrawn" if image.is_withdrawn else image.state.replace("_", " ")
+    return f"{duration} ({image.summary.object_key.object_id}: {state})"
 
 
 def _print_health(health: ClusterHealth) -> None:
@@ -170,9 +172,9 @@ def _show_cluster(config: ClusterConfig, as_json: bool) -> None:
 
 
 def _print_object(details: ObjectDetails) -> None:
-    _print_properties(
-        details.properties | {"alerts": details.alert_state, "batch": details.batch_description}
-    )
+    state = details.alert_state
+    alerts = f"withdrawn (was {state})" if "withdrawn_by" in details.properties else state
+    _print_properties(details.properties | {"alerts": alerts, "batch": details.batch_description})
     copies = details.summary.copies | dict.fromkeys(details.summary.partial_copies, "partial")
     print_table(
         ["SITE", "COPY", "WAITING"],

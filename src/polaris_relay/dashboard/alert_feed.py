@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import heapq
 from collections import deque
+from collections.abc import Container
 from operator import attrgetter
 
 import msgspec
@@ -24,6 +25,7 @@ _SHOWN_BATCH_COUNT = 2
 _SHOWN_ALERT_COUNT = 6
 _MAX_CUTOUT_COUNT = 10 * _SHOWN_ALERT_COUNT
 """Above the shown alerts, so that a page that is a few seconds behind can still enlarge its cutouts."""
+_MAX_TRACKED_IMAGES = 1000
 _CUTOUT_POLL_INTERVAL_S = 0.5
 _CUTOUT_TIMEOUT_S = 8.0
 """After this an alert is shown without cutouts, and they are requested again."""
@@ -39,6 +41,17 @@ class AlertFeed:
         self._alerts: list[tuple[AlertBatch, Alert]] = []
         self._cutouts: LRUCache[str, dict[str, bytes]] = LRUCache(_MAX_CUTOUT_COUNT)
         """PNG files by alert ID and kind."""
+        self._is_withdrawn: LRUCache[str, bool] = LRUCache(_MAX_TRACKED_IMAGES)
+        """For the images whose alerts were received last. A page may still show one after `_batches`."""
+
+    def record_withdrawals(self, image_ids: Container[str]) -> None:
+        for image_id in [image_id for image_id in self._is_withdrawn if image_id in image_ids]:
+            self._is_withdrawn[image_id] = True
+        for batch in [batch for batch in self._batches if batch.image_id in image_ids]:
+            self._batches.remove(batch)
+
+    def list_withdrawn_ids(self) -> list[str]:
+        return [image_id for image_id in list(self._is_withdrawn) if self._is_withdrawn[image_id]]
 
     def list_alerts(self) -> list[AlertView]:
         return [
@@ -49,6 +62,7 @@ class AlertFeed:
                 alert.alert_id in self._cutouts,
             )
             for batch, alert in self._alerts
+            if not self._is_withdrawn.get(batch.image_id)
         ]
 
     def get_cutout(self, alert_id: str, kind: str) -> bytes | None:
@@ -63,7 +77,10 @@ class AlertFeed:
             if alert_id not in self._cutouts:
                 await self._load_cutouts(subscriber, alert_id)
         fields = {field.name: column[0] for field, column in zip(result.fields, result.columns, strict=True)}
-        return AlertView(fields, parse_alert_id(alert_id)[0], None, alert_id in self._cutouts)
+        image_id = parse_alert_id(alert_id)[0]
+        is_withdrawn = bool(fields.get("withdrawnBy") or self._is_withdrawn.get(image_id))
+        self._is_withdrawn[image_id] = is_withdrawn
+        return AlertView(fields, image_id, None, alert_id in self._cutouts, is_withdrawn)
 
     async def run_subscription(self) -> None:
         while True:
@@ -79,7 +96,11 @@ class AlertFeed:
 
     def _record_batch(self, batch: AlertBatch) -> None:
         self.error = None
-        if batch.alert_count:
+        self.record_withdrawals(batch.withdrawn_image_ids or ())
+        self._add_batch(batch)
+
+    def _add_batch(self, batch: AlertBatch) -> None:
+        if batch.alert_count and not self._is_withdrawn.setdefault(batch.image_id, False):
             self._batches.appendleft(batch)
 
     async def _refresh_alerts(self, subscriber: AsyncSubscriber) -> None:
@@ -96,10 +117,10 @@ class AlertFeed:
     async def _load_latest_batch(self, subscriber: AsyncSubscriber) -> None:
         with contextlib.suppress(PolarisError):
             images = await subscriber.list_images(limit=10, allow_partial=True)
-            images = [image for image in images if image.alert_count]
+            images = [image for image in images if image.alert_count and not image.withdrawn_by]
             batch = await subscriber.fetch_batch(images[0].image_id) if images else None
-            if batch is not None and not self._batches:
-                self._batches.append(batch)
+            if batch is not None and not (self._batches or batch.withdrawn_by):
+                self._add_batch(batch)
 
     async def _load_cutouts(self, subscriber: AsyncSubscriber, alert_id: str) -> None:
         with contextlib.suppress(PolarisError, TimeoutError):

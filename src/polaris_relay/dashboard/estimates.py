@@ -1,7 +1,7 @@
 """Rates and forecasts derived from the ledgers' reports. This module does no I/O."""
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from polaris_relay.model.api import ObjectSummary, SiteStatus
 from polaris_relay.model.identifiers import NodeRole
@@ -15,7 +15,7 @@ CounterKey = tuple[str, str]
 
 
 class CounterRates:
-    """Per-second rates of one site's cumulative counters over the last RATE_WINDOW_S."""
+    """Per-second rates of one site's cumulative counters over the last RATE_WINDOW_S, or two samples."""
 
     def __init__(self) -> None:
         self._previous_values: dict[CounterKey, int] = {}
@@ -31,14 +31,21 @@ class CounterRates:
         }
         self._previous_values = values
         self._increments.append((now, Counter(increments)))
-        while now - self._increments[0][0] > RATE_WINDOW_S:
+        while len(self._increments) > 2 and now - self._increments[0][0] > RATE_WINDOW_S:
             self._increments.popleft()
 
-    def get_rate(self, key: CounterKey) -> float:
+    def get_rate(self, key: CounterKey) -> float | None:
+        """Return None until there are two samples."""
         if len(self._increments) < 2:
-            return 0.0
+            return None
         (start_time, _), *samples = self._increments
         return sum(increments[key] for _, increments in samples) / (samples[-1][0] - start_time)
+
+
+def sum_rates(rates: Iterable[float | None]) -> float | None:
+    """Return the sum of the known `rates`, or None if it is 0 and a rate is unknown."""
+    values = list(rates)
+    return sum(filter(None, values)) or (None if None in values else 0.0)
 
 
 def estimate_observing_rate(images: Sequence[ObjectSummary], now: float) -> float:

@@ -54,9 +54,13 @@ class DashboardRoutes:
         return web.FileResponse(_STATIC_DIRECTORY / "index.html")
 
     async def _get_snapshot(self, request: web.Request) -> web.Response:
+        snapshot = await self._collector.get_snapshot()
+        # The ledgers also know the withdrawals that the subscription has missed.
+        self._feed.record_withdrawals(self._collector.withdrawn_image_ids)
         snapshot = msgspec.structs.replace(
-            await self._collector.get_snapshot(),
+            snapshot,
             alerts=self._feed.list_alerts(),
+            withdrawn_image_ids=self._feed.list_withdrawn_ids(),
             subscriber_error=self._feed.error,
             faults=self._faults.get_states() if self._faults else None,
         )

@@ -5,13 +5,14 @@ import msgspec
 from polaris_relay.dashboard.faults import FaultStates
 from polaris_relay.health.cluster import ClusterHealth
 from polaris_relay.health.events import Event
+from polaris_relay.health.timeliness import AlertState
 
 
 class SiteForecast(msgspec.Struct):
     drain_s: float | None
     """None unless the site stores bytes faster than the camera produces them."""
-    incoming_bytes_per_s: float
-    """The rate at which files reach the site."""
+    incoming_bytes_per_s: float | None
+    """The rate at which files reach the site. None if it is unknown."""
     disk_full_s: dict[str, float]
     """By relay, at the current observing rate. Empty while the telescope is not observing."""
 
@@ -34,6 +35,7 @@ class AlertView(msgspec.Struct):
     image_id: str
     readout_time: str | None
     has_cutouts: bool
+    is_withdrawn: bool = False
 
 
 class HistoryPoint(msgspec.Struct):
@@ -41,16 +43,30 @@ class HistoryPoint(msgspec.Struct):
     backlog_counts: dict[str, int]
 
 
+class MissedImage(msgspec.Struct):
+    image_id: str
+    state: AlertState
+
+
 class Snapshot(msgspec.Struct, kw_only=True):
     health: ClusterHealth
     """Its `images` are the newest ones only."""
     descriptions: Descriptions
     forecasts: dict[str, SiteForecast]
-    link_rates: dict[str, dict[str, float]]
-    """Bytes per second by link and priority class, summed over both directions."""
+    link_rates: dict[str, dict[str, float | None]]
+    """Bytes per second by link and priority class, summed over both directions. None is unknown."""
     history: list[HistoryPoint]
     events: list[Event]
     """Newest first."""
+    missed_images: list[MissedImage]
+    """The newest of the `missed_count` due images of `health.timeliness` that are not on time."""
+    missed_count: int
+    max_age_s: float
+    """Older data is not live. Until then, a poll may only be waiting for a silent node."""
+    age_s: float = 0.0
+    """Since the oldest reply in `health` was requested."""
     alerts: list[AlertView] = []
+    withdrawn_image_ids: list[str] = []
+    """Those whose alerts the page may have received."""
     subscriber_error: str | None = None
     faults: FaultStates | None = None

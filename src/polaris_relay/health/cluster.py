@@ -2,7 +2,6 @@
 
 import enum
 from collections.abc import Iterator
-from statistics import fmean
 
 import msgspec
 
@@ -73,12 +72,13 @@ class ClusterHealth(msgspec.Struct, kw_only=True):
     images: list[ImageHealth]
     """Oldest readout first, without supplementary images."""
     edge_sites: dict[str, EdgeHealth] = {}
+    withdrawn_image_ids: set[str] = set()
+    """It includes supplementary images."""
 
 
 def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterHealth:
     now = observation.time
-    mean_image_bytes = fmean([image.total_bytes for image in observation.images if image.total_bytes] or [0])
-    sites = evaluate_sites(config, observation, mean_image_bytes)
+    sites = evaluate_sites(config, observation)
     silent_sites = [name for name, site in sites.items() if site.status is None]
     images = evaluate_images(config, observation.images, now)
     problems = _merge_problems(config, observation, sites)
@@ -98,6 +98,7 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
         links=[_evaluate_link(config, name, sites) for name in relay_links],
         images=[image for image in images if not image.is_supplement],
         edge_sites=evaluate_edge_sites(config, observation),
+        withdrawn_image_ids={image.summary.object_key.object_id for image in images if image.is_withdrawn},
     )
 
 

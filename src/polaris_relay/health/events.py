@@ -57,6 +57,10 @@ def _is_observable(problem: HealthProblem, health: ClusterHealth) -> bool:
     match problem.kind:
         case ProblemKind.SITE_DOWN:
             return True
+        case ProblemKind.SUBTRACTION_FAILED | ProblemKind.DETECTORS_LOST if any(
+            site.status and site.status.unlisted_instrument_count for site in sites.values()
+        ):
+            return False
         case ProblemKind.LINK_DOWN:
             return any(link.is_up for link in health.links if link.name == problem.subject)
         case ProblemKind.ALERTS_NOT_DELIVERED if problem.reporting_site is None:

@@ -41,10 +41,11 @@ def format_image_note(
 
 def describe_image(image: ImageHealth) -> str:
     summary = image.summary
-    return format_image_note(
+    note = format_image_note(
         partial=summary.partial,
         missing_file_count=summary.missing_file_count,
         outcome=summary.batch.outcome if summary.batch else None,
         repaired_statuses=image.repaired_statuses,
         failover_reason=summary.batch.failover_reason if summary.batch else None,
     )
+    return "; ".join(filter(None, ["its alerts are withdrawn" if image.is_withdrawn else "", note]))

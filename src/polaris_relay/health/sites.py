@@ -1,12 +1,13 @@
 """The state of each site, its nodes and its backlog."""
 
 import enum
+from statistics import fmean
 
 import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import has_ledger_majority, has_live_relay
-from polaris_relay.model.api import NodeStatus, ObjectSummary, SiteStatus
+from polaris_relay.model.api import CopyState, NodeStatus, ObjectSummary, SiteStatus
 from polaris_relay.model.identifiers import NodeRole
 
 
@@ -61,6 +62,8 @@ class Backlog(msgspec.Struct):
     size_bytes: int
     is_estimate: bool
     """True if no ledger of the site answers, so that the count comes from its last inventory."""
+    is_size_estimate: bool = True
+    """False if the size of each of the images is known."""
 
 
 class SiteHealth(msgspec.Struct):
@@ -107,9 +110,7 @@ def select_ledgers(statuses: dict[str, SiteStatus]) -> dict[str, str]:
     return ledgers
 
 
-def evaluate_sites(
-    config: ClusterConfig, observation: Observation, mean_image_bytes: float
-) -> dict[str, SiteHealth]:
+def evaluate_sites(config: ClusterConfig, observation: Observation) -> dict[str, SiteHealth]:
     """Return the sites in the order in which an image visits them."""
     ledger_statuses = observation.ledger_statuses
     statuses = {site: ledger_statuses[name] for site, name in select_ledgers(ledger_statuses).items()}
@@ -121,10 +122,10 @@ def evaluate_sites(
             role=config.sites[name].role,
             state=state,
             nodes=nodes,
-            backlog=_estimate_backlog(config, name, statuses, mean_image_bytes),
+            backlog=_estimate_backlog(config, name, statuses, observation.images),
             status=status,
             error=None if status else observation.node_errors.get(config.list_ledgers(name)[0]),
-            limitation=_find_limitation(config.sites[name].role, list_members(nodes, status))
+            limitation=_find_limitation(config.sites[name].role, list_members(nodes, status), status)
             if state.is_visible
             else None,
         )
@@ -170,14 +171,16 @@ def _get_site_state(
     )
 
 
-def _find_limitation(role: SiteRole, members: list[NodeStatus]) -> str | None:
+def _find_limitation(role: SiteRole, members: list[NodeStatus], status: SiteStatus | None) -> str | None:
     if not has_live_relay(members):
         return "no relay"
-    return None if role is SiteRole.ARCHIVE or has_ledger_majority(members) else "cannot vote"
+    if role is not SiteRole.ARCHIVE and not has_ledger_majority(members):
+        return "cannot vote"
+    return "no space" if status and (status.is_full or status.space_shortage) else None
 
 
 def _estimate_backlog(
-    config: ClusterConfig, site: str, statuses: dict[str, SiteStatus], mean_image_bytes: float
+    config: ClusterConfig, site: str, statuses: dict[str, SiteStatus], images: list[ObjectSummary]
 ) -> Backlog | None:
     own_status = statuses.get(site)
     if own_status and own_status.is_awaiting_reports:
@@ -194,4 +197,19 @@ def _estimate_backlog(
     image_count += own_status.unavailable_count if own_status else 0
     if not image_count and config.get_site(SiteRole.SOURCE) not in statuses:
         return None  # The summit may have images that are unknown to every site that answers.
-    return Backlog(image_count, round(image_count * mean_image_bytes), is_estimate=own_status is None)
+    size_bytes, is_exact = _estimate_backlog_size(site, image_count, images)
+    return Backlog(image_count, size_bytes, own_status is None, not (own_status and is_exact))
+
+
+def _estimate_backlog_size(site: str, image_count: int, images: list[ObjectSummary]) -> tuple[int, bool]:
+    """Return the bytes of the `image_count` images that `site` lacks, and whether `images` has just those."""
+    images = [image for image in images if image.total_bytes]
+    sizes = [
+        image.total_bytes
+        for image in reversed(images)
+        if image.copies.get(site) in (CopyState.MISSING, CopyState.UNKNOWN)
+        and site not in image.partial_copies
+    ]
+    mean_bytes = fmean(sizes or [image.total_bytes for image in images] or [0])
+    size_bytes = sum(sizes[:image_count]) + round(max(image_count - len(sizes), 0) * mean_bytes)
+    return size_bytes, image_count in (0, len(sizes))

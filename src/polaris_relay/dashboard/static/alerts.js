@@ -38,6 +38,7 @@ export function renderAlerts({ alerts, health }) {
   if (alerts.length) return alerts.map(renderAlert);
   const nodes = Object.values(health.sites).flatMap((site) => site.nodes);
   const hasGateway = nodes.some((node) => node.role === "gateway" && node.is_up);
-  const text = health.timeliness.alert_count ? "No recent alerts received." : "No alerts yet.";
+  const { alert_count, withdrawn_alert_count } = health.timeliness;
+  const text = alert_count || withdrawn_alert_count ? "No recent alerts received." : "No alerts yet.";
   return createElement("p", { class: "empty" }, hasGateway ? text : "Unknown: no gateway answers.");
 }

@@ -1,7 +1,7 @@
 // The chart of latency and copies by image, and each site's backlog over time.
 // Text is HTML and only shapes scale, so the charts are readable at every width.
 
-import { createElement, renderLegend } from "./dom.js";
+import { createElement, renderCommands, renderLegend } from "./dom.js";
 import { formatDuration, formatTime, getCopyState } from "./format.js";
 
 const MIN_LATENCY_SECONDS = 0.1;
@@ -13,7 +13,8 @@ const MAX_COLUMN_WIDTH_PX = 60;
 const TIME_LABEL_WIDTH_PX = 96;
 const MIN_HISTORY_SECONDS = 120;
 
-function getBarClass({ state, summary }, sites) {
+function getBarClass({ state, summary, is_withdrawn }, sites) {
+  if (is_withdrawn) return "withdrawn";
   if (state === "unknown") return "not_science";
   return state === "on_time" ? sites[summary.batch.processing_site]?.role : state;
 }
@@ -40,7 +41,7 @@ function renderColumn({ health, descriptions }, image, getPercent) {
     {
       "data-key": object_key[1],
       "data-image-id": object_key[1],
-      "data-state": image.state,
+      "data-state": image.is_withdrawn ? "withdrawn" : image.state,
       "aria-label": label,
       title: label,
     },
@@ -86,6 +87,7 @@ function renderLegends({ sites }) {
       ["late", "late"],
       ["failed", "failed"],
       ["repaired", "repaired"],
+      ["withdrawn", "withdrawn"],
       ["overdue", "overdue or undelivered"],
       ["pending", "pending"],
       ["not_science", "not science, or unknown"],
@@ -127,6 +129,17 @@ export function renderImageChart(snapshot, widthPixels) {
       createElement("div", { class: "times" }, images.map(renderReadoutTime)),
     ),
     renderLegends(health),
+  ];
+}
+
+export function renderMissedImages({ missed_images, missed_count }) {
+  const remainder = missed_count - missed_images.length;
+  return [
+    missed_images.map(({ image_id, state }) =>
+      createElement("button", { "data-key": image_id, "data-affected-id": image_id }, `${image_id}: ${state}`),
+    ),
+    remainder > 0 &&
+      createElement("p", {}, renderCommands(`${remainder} earlier ones are in \`polaris report --json\`.`)),
   ];
 }
 

@@ -11,10 +11,12 @@ const SIGNIFICANT_DIGITS = 11;
 const dialog = document.querySelector("dialog");
 const content = document.getElementById("details");
 let subjectCount = 0;
+let shownAlert = null;
 
 /** Returns a function that tells whether the dialog still shows this subject. */
 function openDialog(title, initialContent) {
   updateContent(document.getElementById("dialog-title"), title);
+  shownAlert = null;
   content.replaceChildren();
   updateContent(content, initialContent);
   if (!dialog.open) dialog.showModal();
@@ -62,8 +64,9 @@ const formatSeconds = (seconds) => (seconds === null ? null : `${seconds.toFixed
 
 function renderImage(details) {
   const { summary, waiting_reasons, unreachable_sites } = details;
+  const state = details.alert_state.replace("_", " ");
   const properties = {
-    alerts: details.alert_state.replace("_", " "),
+    alerts: details.properties.withdrawn_by ? `withdrawn (was ${state})` : state,
     batch: details.batch_description,
     ...details.properties,
     total_bytes: formatBytes(details.properties.total_bytes),
@@ -107,7 +110,9 @@ async function showReplies(title, path, id, render, isFinal = () => false) {
 }
 
 function renderAlert(view) {
+  shownAlert = view;
   return [
+    view.is_withdrawn && createElement("p", { class: "badge critical" }, "This alert is withdrawn"),
     createElement("div", { class: "cutouts" }, renderCutouts(view)),
     createElement("button", { "data-image-id": view.image_id }, `Show image ${view.image_id}`),
     renderProperties({ readoutTime: view.readout_time, ...view.alert }),
@@ -116,7 +121,17 @@ function renderAlert(view) {
 
 export const showImage = (imageId) => showReplies(`Image ${imageId}`, "api/image", imageId, renderImage);
 
-export const showAlert = (view) => openDialog(`Alert ${view.alert.alertId}`, renderAlert(view));
+export function showAlert(view) {
+  openDialog(`Alert ${view.alert.alertId}`, null);
+  updateContent(content, renderAlert(view));
+}
+
+/** Marks the alert in the dialog if its image is one of `imageIds`. */
+export function markWithdrawnAlert(imageIds) {
+  if (dialog.open && shownAlert && imageIds.includes(shownAlert.image_id)) {
+    updateContent(content, renderAlert({ ...shownAlert, is_withdrawn: true }));
+  }
+}
 
 export function findAlert(alertId) {
   const isFinal = (reply) => reply.error || reply.has_cutouts;

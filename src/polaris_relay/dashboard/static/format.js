@@ -8,6 +8,9 @@ function formatScaled(value, units) {
 
 export const formatBytes = (sizeBytes) => formatScaled(sizeBytes, ["B", "kB", "MB", "GB", "TB", "PB"]);
 
+export const formatBacklogSize = ({ size_bytes, is_size_estimate }) =>
+  `${is_size_estimate ? "≈ " : ""}${formatBytes(size_bytes)}`;
+
 export const formatRate = (bytesPerSecond) =>
   formatScaled(8 * bytesPerSecond, ["b/s", "kb/s", "Mb/s", "Gb/s"]);
 

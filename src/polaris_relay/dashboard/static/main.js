@@ -2,10 +2,10 @@
 
 import { renderAlerts } from "./alerts.js";
 import { sendRequest } from "./api.js";
-import { renderImageChart } from "./charts.js";
-import { findAlert, showAlert, showImage } from "./details.js";
+import { renderImageChart, renderMissedImages } from "./charts.js";
+import { findAlert, markWithdrawnAlert, showAlert, showImage } from "./details.js";
 import { createElement, updateContent } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatCount, formatDuration, formatTime } from "./format.js";
 import { renderEvents, renderHealth, renderProblems, renderScript } from "./status.js";
 import { renderSummary } from "./summary.js";
 import { renderTopology } from "./topology.js";
@@ -19,6 +19,8 @@ const RENDERERS = {
   script: renderScript,
   topology: renderTopology,
   images: renderImageChart,
+  "missed-count": ({ missed_count }) => `${formatCount(missed_count, "image")} of the last 24 h not on time`,
+  "missed-images": renderMissedImages,
   problems: renderProblems,
   events: renderEvents,
   alerts: renderAlerts,
@@ -27,6 +29,8 @@ const RENDERERS = {
 };
 
 let snapshot = null;
+/** When the data of `snapshot` was read at the earliest, on the clock of `Date.now`, which runs during sleep. */
+let dataTime = null;
 let faultError = null;
 let focusedAlertId;
 
@@ -37,7 +41,17 @@ function showError(message, isStale) {
   document.body.classList.toggle("stale", isStale);
 }
 
+/** It also runs while a request is open, because a slow server or network makes the data older too. */
+function showAge() {
+  if (!snapshot) return;
+  const ageSeconds = (Date.now() - dataTime) / 1000;
+  const banner = document.getElementById("age");
+  banner.hidden = ageSeconds <= snapshot.max_age_s;
+  updateContent(banner, !banner.hidden && `This page is not live: its data is ${formatDuration(ageSeconds)} old.`);
+}
+
 async function pollSnapshot() {
+  const requestTime = Date.now();
   const reply = await sendRequest("GET", "api/snapshot");
   setTimeout(pollSnapshot, POLL_INTERVAL_MS);
   if (reply.error) {
@@ -45,7 +59,11 @@ async function pollSnapshot() {
     showError(`This page is not updating. ${reply.error}${age}`, true);
     return;
   }
-  snapshot = { ...reply, alerts: keepFocusedAlert(reply.alerts) };
+  snapshot = { ...reply, alerts: keepFocusedAlert(reply) };
+  dataTime = requestTime - 1000 * reply.age_s;
+  showAge();
+  markWithdrawnAlert(reply.withdrawn_image_ids);
+  document.getElementById("missed").hidden = !reply.missed_count;
   for (const [id, render] of Object.entries(RENDERERS)) {
     const container = document.getElementById(id);
     updateContent(container, render(snapshot, container.clientWidth));
@@ -79,10 +97,11 @@ function handleFocus({ target }) {
 }
 
 /** Returns `alerts`, in which the focused alert takes the last position if newer ones have displaced it. */
-function keepFocusedAlert(alerts) {
+function keepFocusedAlert({ alerts, withdrawn_image_ids }) {
   const isFocused = ({ alert }) => alert.alertId === focusedAlertId;
   const view = snapshot?.alerts.find(isFocused);
-  return view && !alerts.some(isFocused) ? [...alerts.slice(0, -1), view] : alerts;
+  const isValid = view && !withdrawn_image_ids.includes(view.image_id);
+  return isValid && !alerts.some(isFocused) ? [...alerts.slice(0, -1), view] : alerts;
 }
 
 // The cookie now holds the token, so it can leave the address bar and the history.
@@ -96,4 +115,5 @@ document.addEventListener(
   true,
 );
 document.getElementById("search").addEventListener("submit", handleSearch);
+setInterval(showAge, POLL_INTERVAL_MS);
 pollSnapshot();

@@ -1,7 +1,7 @@
 // The headline figures.
 
 import { createElement } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatInteger } from "./format.js";
+import { formatBacklogSize, formatCount, formatDuration, formatInteger } from "./format.js";
 
 const ON_TIME_TARGET = 0.99;
 const LATENCY_NOTES = {
@@ -39,6 +39,7 @@ function renderLatency({ health: { latency: image, timeliness } }) {
   const render = (...values) => renderFigure("latency", "Alert latency", ...values);
   if (timeliness.silent_source) return render("unknown", `${timeliness.silent_source} does not answer`);
   if (!image) return render("–", "no batch yet");
+  if (image.is_withdrawn) return render("withdrawn", "the alerts of the newest image");
   if (image.state === "failed") return render("no alerts", "no detector was subtracted", "critical");
   if (image.state === "unknown") return render("unknown", "the delivery time was not recorded");
   const value = `${image.is_available ? "" : "> "}${formatDuration(image.elapsed_s)}`;
@@ -63,7 +64,9 @@ function renderAlertCount({ health: { timeliness, sites }, descriptions }) {
   }
   const hasLosses = timeliness.detector_problems.some(({ status }) => status !== "ok");
   const detectors = formatCount(timeliness.detector_count, "detector");
-  const note = hasLosses ? `of ${detectors} ${descriptions.detector_problems}` : `from ${detectors}`;
+  const origin = hasLosses ? `of ${detectors} ${descriptions.detector_problems}` : `from ${detectors}`;
+  const withdrawnCount = timeliness.withdrawn_alert_count;
+  const note = withdrawnCount ? `without ${formatInteger(withdrawnCount)} withdrawn, ${origin}` : origin;
   const value = `${timeliness.silent_source ? "≥ " : ""}${formatInteger(timeliness.alert_count)}`;
   return renderFigure("alerts", "Alerts, last 24 h", value, note, hasLosses ? "warning" : null);
 }
@@ -77,7 +80,7 @@ function renderLargestBacklog({ health: { sites } }) {
   if (!largest && unknownNames.length) return render("unknown", `no data on ${unknownNames.join(", ")}`);
   if (!largest) return render("none", "no site lacks an image");
   const [name, { backlog }] = largest;
-  const note = `${formatBytes(backlog.size_bytes)} at ${name}${backlog.is_estimate ? ", estimated" : ""}`;
+  const note = `${formatBacklogSize(backlog)} at ${name}${backlog.is_estimate ? ", estimated" : ""}`;
   return render(formatCount(backlog.image_count, "image"), note, backlog.image_count > 1 ? "warning" : null);
 }
 

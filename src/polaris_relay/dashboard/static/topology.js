@@ -2,7 +2,7 @@
 
 import { renderBacklogHistory } from "./charts.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatDuration, formatInteger, formatRate } from "./format.js";
+import { formatBacklogSize, formatBytes, formatDuration, formatInteger, formatRate } from "./format.js";
 
 const FAULT_VERBS = { links: ["Cut", "Restore"], sites: ["Kill", "Start"] };
 const FULL_DISK_FRACTION = 0.9;
@@ -30,7 +30,7 @@ function renderRow(label, value, attributes = {}) {
 }
 
 /** Returns the class name and the text of the state of `node`. */
-function describeNode(node, siteState) {
+function describeNode(node, { state: siteState, limitation }) {
   if (node.waiting_reason) return ["warning", "waiting"];
   if (!node.is_up && ["unknown", "unreachable"].includes(siteState)) return ["pending", "unknown"];
   if (!node.is_up) return ["critical", "down"];
@@ -38,12 +38,12 @@ function describeNode(node, siteState) {
   if (node.storage_error) return ["critical", "disk failing"];
   if (Object.keys(node.pipeline_errors).length) return ["critical", "cannot process"];
   if (!node.capacity_bytes) return ["healthy", "up"];
-  const isFull = 1 - node.free_bytes / node.capacity_bytes > FULL_DISK_FRACTION;
+  const isFull = limitation === "no space" || 1 - node.free_bytes / node.capacity_bytes > FULL_DISK_FRACTION;
   return [isFull ? "warning" : "healthy", `${formatBytes(node.free_bytes)} free`];
 }
 
-function renderNode(siteName, siteState, node) {
-  const [className, text] = describeNode(node, siteState);
+function renderNode(siteName, site, node) {
+  const [className, text] = describeNode(node, site);
   const label = [createElement("i", { class: "swatch round" }), node.name.replace(`${siteName}-`, "")];
   return renderRow(label, text, { class: className, "data-node": node.name });
 }
@@ -52,12 +52,13 @@ function formatBacklog(backlog) {
   if (!backlog) return "unknown";
   if (!backlog.image_count) return "none";
   const count = formatInteger(backlog.image_count);
-  return `${backlog.is_estimate ? "≈ " : ""}${count} · ${formatBytes(backlog.size_bytes)}`;
+  return `${backlog.is_estimate ? "≈ " : ""}${count} · ${formatBacklogSize(backlog)}`;
 }
 
 function formatDrainTime({ drain_s, incoming_bytes_per_s }, { postponed_count, backlog_count }) {
   if (postponed_count && !backlog_count) return "awaits a relay";
   if (drain_s !== null) return formatDuration(drain_s);
+  if (incoming_bytes_per_s === null) return "unknown";
   return incoming_bytes_per_s ? `moving, ${formatRate(incoming_bytes_per_s)}` : "stalled";
 }
 
@@ -91,7 +92,7 @@ function renderSite(snapshot, name, index) {
     createElement(
       "div",
       { class: "nodes" },
-      nodes.map((node) => renderNode(name, state, node)),
+      nodes.map((node) => renderNode(name, { state, limitation }, node)),
     ),
   );
 }
@@ -101,7 +102,8 @@ function renderLink(snapshot, link, style = null) {
   const isBusy = link.is_up && rates.fresh + rates.bulk > 0;
   const state = { true: isBusy ? "busy" : "up", false: "down", null: "unknown" }[link.is_up];
   const roundTrip = link.is_up && link.rtt_s !== null ? ` · ${Math.round(1000 * link.rtt_s)} ms` : "";
-  const renderRate = ([priority, rate]) => renderRow(priority, rate && link.is_up ? formatRate(rate) : "–");
+  const describeRate = (rate) => (rate === null ? "unknown" : rate ? formatRate(rate) : "–");
+  const renderRate = ([priority, rate]) => renderRow(priority, link.is_up === false ? "–" : describeRate(rate));
   return createElement(
     "div",
     { class: `link ${style ? "bypass" : ""}`, style, "data-link": link.name, "data-state": state },

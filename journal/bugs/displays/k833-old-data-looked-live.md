@@ -1,0 +1,11 @@
+# K833: the dashboard showed old data as live, unknown rates as 0, and an estimate as exact
+
+**Found by** an independent tester, under load.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Data 14 s old | The snapshot had the time at which the poll ended. A ledger whose listing failed kept its old images without limit. | The snapshot has the age of its oldest reply. The page adds the time since its request, and shows a banner beyond 6 s. |
+| No traffic, and "stalled" | Polls more than 5 s apart left one sample in the window, for which the rate was 0. | The window keeps two samples. With fewer, the rate is `None` and the page says "unknown". |
+| 449 kB for 2.07 MB | The size was the count times the mean of all images. | It is the sum of the listed images that the site lacks, and is marked as an estimate unless their number equals the count. |
+
+**Tests.** `tests/health/test_outdated_states.py::test_old_data_is_not_shown_as_live`, `tests/dashboard/test_estimates.py` and `tests/health/test_model.py::test_backlog_has_the_size_of_its_own_images`.
