@@ -12,3 +12,5 @@ index file that the snapshot lacks, and `_HeaderView` does so for listings, in w
 **Cost.** One header lookup for each indexed batch that is newer than the snapshot. No format changes.
 
 **Test.** `tests/search/test_snapshots.py`.
+
+**A mistake.** The listing first hid every header outside the snapshot, and so listed a quarantined batch as pending. `tests/gateway/test_isolation.py` showed it. It now hides only batches that became durable later.

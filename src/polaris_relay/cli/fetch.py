@@ -143,7 +143,7 @@ def _fetch_images(
 
 
 def _select_images(
-    options: ImageOptions, gateway: GatewayOptions, is_batch: bool, has_packets: bool
+    options: ImageOptions, gateway: GatewayOptions, is_batch: bool, has_packets: bool = False
 ) -> tuple[list[ImageListing], RetryableError | None]:
     """Return the images that can be fetched, and why they are not all that `options` select."""
     from polaris_relay.client.subscriber import IncompleteListingError

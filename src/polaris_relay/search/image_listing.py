@@ -60,7 +60,7 @@ class _HeaderView:
         with contextlib.closing(BatchReader(self._directory)) as batches:
             while True:
                 rows = batches.list_headers(since, until, row_count)
-                headers = [header for header in rows if header.sequence in self._durable]
+                headers = self._remove_later(batches, rows)
                 if len(rows) < row_count or len(headers) >= limit:
                     break
                 row_count *= 2
@@ -72,7 +72,14 @@ class _HeaderView:
             return self._unstored[image_id]
         with contextlib.closing(BatchReader(self._directory)) as batches:
             header = batches.find_listed_header(image_id)
-        return header if header and header.sequence in self._durable else None
+            return header if header and self._remove_later(batches, [header]) else None
+
+    def _remove_later(self, batches: BatchReader, headers: list[BatchHeader]) -> list[BatchHeader]:
+        """A quarantined batch is not durable either, and stays listed as published."""
+        if all(header.sequence in self._durable for header in headers):
+            return headers
+        later = batches.read_durable_sequences() - self._durable
+        return [header for header in headers if header.sequence not in later]
 
     def find_outcome(self, image_id: str) -> BatchOutcome | None:
         return header.summary.outcome if (header := self.find_header(image_id)) else None
