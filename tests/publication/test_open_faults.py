@@ -7,6 +7,7 @@ from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.counterexamples import commit_in_group
+from polaris_relay.testbed.simulation.ledger_stores import MemoryBatchStore
 from tests.publication.recording import OCEAN_LINKS, RecordingCluster
 
 
@@ -56,3 +57,21 @@ def test_resubmitted_image_commits_after_a_restart_in_an_ocean_outage(ledger):
     cluster.restart_ledger(ledger)
     cluster.camera.resubmit_object(cluster.camera.create_submission())
     cluster.wait_for_commit()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K526: every start visits all decisions")
+def test_restarted_summit_does_not_visit_the_decisions_that_its_vote_log_covers(monkeypatch):
+    cluster = RecordingCluster()
+    cluster.publish_image()
+    cluster.restart_ledger(SUMMIT)
+    cluster.advance_past_failover()
+    list_decided_ids, visited_ids = MemoryBatchStore.list_decided_ids, []
+
+    def record_ids(store, *arguments):
+        visited_ids.extend(image_ids := list_decided_ids(store, *arguments))
+        return image_ids
+
+    monkeypatch.setattr(MemoryBatchStore, "list_decided_ids", record_ids)
+    cluster.restart_ledger(SUMMIT)
+    cluster.advance_past_failover()
+    assert not visited_ids

@@ -8,6 +8,7 @@ from polaris_relay.ledger import acquisition, images, late_images
 from polaris_relay.ledger.references.resolution import UNKNOWN_REFERENCE_TIMEOUT_S
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.protocol.custody_messages import FileRequest, ProcessResults
+from polaris_relay.protocol.flow_control import USUAL_WINDOW_IMAGES
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.testbed.simulation.cluster import BASE, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
@@ -96,6 +97,14 @@ def test_waiting_images_of_one_instrument_delay_no_image_of_another(cause, age_s
     cluster.publish_image("south", age_s)
     assert len(cluster.base_images.without_local_batch) >= IMAGE_COUNT
     assert (cluster.base_images.window_load >= 1) == (cause == "unknown")
+
+
+def test_fresh_images_without_a_credit_are_bounded_and_others_still_have_room(monkeypatch):
+    monkeypatch.setattr(images, "MAX_IMAGES_WITHOUT_CREDIT", 4)
+    cluster = TwoInstrumentCluster("pipeline")
+    cluster.submit_backlog()
+    assert len(cluster.base_images.open_images) <= 4 + USUAL_WINDOW_IMAGES < IMAGE_COUNT
+    cluster.publish_image("south")
 
 
 def test_late_image_from_before_a_restart_passes_the_images_that_wait_for_a_pipeline():

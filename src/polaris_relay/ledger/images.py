@@ -36,6 +36,8 @@ CREDIT_TIMEOUT_S = 60.0
 """An open image returns its credit this long after it, or the last image that was opened before it, moved."""
 MAX_WAITING_IMAGES = 128
 """For each WaitCause, this many late images stay open. They show when the wait ends."""
+MAX_IMAGES_WITHOUT_CREDIT = 2048
+"""Then a waiting image keeps its credit until its deadline, which bounds the scans of the open images."""
 _MIN_LATE_CREDITS = 4
 _MAX_CHECK_INTERVAL_S = 3.0
 """The age of an open image changes when the camera's clock becomes known."""
@@ -279,6 +281,9 @@ class ImageTracker:
             cause: WaitCause | None = WaitCause.VOTES
         else:
             cause = self.find_wait_cause(image, resolved, now)
+            is_full = len(self.open_images) - len(self._credits) >= MAX_IMAGES_WITHOUT_CREDIT
+            if is_full and credit is not None and image.state is ImageState.FRESH:
+                cause = None
         has_expired = credit is not None and now >= credit.progress_time + CREDIT_TIMEOUT_S
         if cause is None and (has_expired or previous is WaitCause.TIMEOUT):
             cause = WaitCause.TIMEOUT
