@@ -19,6 +19,8 @@ A late detector may have a named reason instead of its alerts, so the argument a
 **Rejected.** The seal as the limit. An outage or a killed watcher seals an image whose other files were written in time, and a backlog declares both exposures before any seal.
 
 **Cost.** Such a late detector of an undated camera needs a release. It is then published as an exposure of its own, and its image stays partial.
+With virtual appearance times and no restarts, 5 of 60 drawn nights (seeds 100 to 159) fail the generated camera's demand that nothing is withheld. All five have undated files, and detectors
+that are late or paused by up to 30 s, with a deadline of 18 s. The other 55 pass.
 
 **Left.** Two undated exposures within one deadline, and equal header times, as from a stopped clock.
 

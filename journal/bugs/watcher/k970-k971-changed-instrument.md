@@ -21,6 +21,9 @@ No release has this bug.
 **A failure.** The first version missed a compressed file under `--image-id-pattern`, whose ID is equal for both instruments.
 
 **Cost.** With programs, one more journal transaction in each scan that finds files, and one for its sidecars. A stale frame that repeats another program's exposure leaves its image partial.
+A scan of 189 small files and 189 sidecars took 0.21 to 0.22 s of CPU time, and 0.20 s with release 0.7.0 (three alternating runs on a busy machine).
+
+**On real processes.** A reader without programs downloaded all 7 moved files of a private instrument from release 0.7.0, and none after the fix.
 
 **K972 (open).** Without the journal, or with another one, the files are archived as the options state. Images that 0.7.0 saved are protected only if their instrument's table has the program, and its attachments and sidecars not at all.
 The summit knows repeated pixels, but the strictest terms of an ID apply to all its files, so one stale frame would make a public image private. That was not built.
