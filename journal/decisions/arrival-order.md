@@ -42,7 +42,25 @@ because up to eight jobs run at once. That factor is bounded, and does not follo
 | More time for lagging cohorts | The same cost, and more streams lagged. |
 | One log for each principal | 2 to 3 MB each, or a rebuild at each cache miss. Principals that hide the same epochs of a block now share its spans. |
 | Jobs whose served groups go on at once | By reasoning: they would spread over all spans again. |
-| Loading several batches at a time for a job | By reasoning: the store's one thread also takes the fresh batches. In a saturated worker, a replay from the store therefore gets about 30 batches a second. |
+| Reading several batches in one call | Not shown to gain; see below. |
+
+## A backlog past the deadline
+
+The same case with two workers, 1,600 streams and an outage of 70 s, after which 7,000 batches arrive at once. That is twice the batch cache. One run each.
+
+| Build and machine | µs a delivery: current | Backlog | Catch-up, s | A work-conserving server, s |
+| --- | --- | --- | --- | --- |
+| This design, four quiet cores | 20.6 | 11.4 | 120 | 184 |
+| With grouped reads | 19.7 | 9.9 | 95 | 187 |
+| With grouped reads that rounds share, load average 110 | 24.7 | 11.4 | Over the run's 120 | 243 |
+
+In the first two runs, every stream got every batch once. The third ended with 643 streams incomplete after a drain of 30 s, while their backlogs still fell. A fourth, on cores that a test suite also used,
+was stopped. Without sharing, grouped reads loaded ten times as many batches. They were left out, because the shared form has no valid measurement.
+
+An earlier run of this design with four workers and 3,570 streams, on cores that another cluster also used, had not caught up after 190 s. Its workers used 25 to 82% of their cores, and the cause was not traced.
+A round reads its batches one by one, at about 20 ms each in a saturated worker, so a contended main process or disk may limit a backlog that exceeds the cache.
+
+In the third run, one worker's cohorts rose to 92: streams with different gaps cannot merge while they have a long fresh backlog, and the others' replays keep a third of the time. A delivery then cost up to 34 µs.
 
 ## Costs and limits
 
