@@ -109,8 +109,11 @@ async def test_failed_and_skipped_detectors_are_counted_with_their_reasons(obser
 
     assert await list_selected_ids("any") == [failing_id, skipped_id]
     assert (await observatory.run_command("reprocess"))[0] == 2
-    results = await observatory.read_json("reprocess", "--problems", "no_reference", "--reference-id", "sky")
-    assert [result["parent_image_id"] for result in results] == [skipped_id]
+    # K798: a selection refuses the reference of another field, which the image's own ID accepts.
+    selection = "--problems", "no_reference", "--reference-id", "sky"
+    assert (await observatory.run_command("reprocess", *selection))[0] == 1
+    result = await observatory.read_json("reprocess", skipped_id, "--reference-id", "sky")
+    assert result["parent_image_id"] == skipped_id
     await observatory.read_output("reprocess", failing_id)
     status = await observatory.compare_displays()
     assert status["timeliness"]["recovered_detector_count"] == 7
