@@ -54,7 +54,6 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 ## From reading the code, not yet tried
 
 - A Python client of release 0.5.0 may be told "saved" for an abandoned file that it streamed to a summit host within a second of that host's isolation (K331).
-- With three ledgers at a processing site, a proposer that serves a batch and fails before its siblings learn of the commit may leave the other site's gateway current without it while the summit is absent (K296).
 - One exposure that becomes a rival under two IDs may get no alerts.
 - A retired token key still verifies revocations, so its holder may be able to retire the current key.
 - `token list` shows a token as revoked even if no gateway has received the revocation.

@@ -516,3 +516,13 @@ def test_listing_has_the_exposure_of_the_camera_that_has_the_batch(readout_offse
     summary, rival_summary = sorted(summaries, key=lambda item: item.object_key)
     assert rival_summary.exposure != summary.exposure
     assert summary.exposure == get_status(cluster, first, MAIN).summary.exposure
+
+
+def test_every_camera_of_the_target_can_declare_an_image_before_its_readout():
+    """K930."""
+    cluster = create_cluster()
+    summit = cluster.ledgers[SUMMIT]
+    for _ in range(1250):
+        key = cluster.camera.create_submission(file_sizes={}).key
+        declaration = Declaration(key, Exposure(summit.get_wall_time()), [DeclaredFile("D0.fits")])
+        assert summit.machine.ingest.declare_object(declaration, cluster.scheduler.now).uploads

@@ -37,3 +37,23 @@ The last two tests of `tests/publication/test_vote_log.py` fail with the rejecte
 
 `polaris simulate --seed 20180` at 39d0d44 was the first of these waits. The summit promised `base` a ballot on `image-2+supp1` 0.2 s after the outage began, and lost
 power 0.9 s later. The simulator had looked for votes only under the parent's ID.
+
+## A new vote log, and rivals
+
+**`polaris attest --new-ids`** lets a ledger with a new log vote on the images whose tokens name its process. The operator states that no such token is the second of its ID. The ledger is then like a restored host,
+whose log is complete but lacks entries. The statement about disks could not serve, because it is false for a replaced host. Earlier images and `--resubmit` still wait.
+
+We added the statement to the exhaustive model of the summit's rollback, as a step that is possible whenever it is true.
+
+| Ledgers at summit, base and main | Faults | Result |
+| --- | --- | --- |
+| 1, 1, 1; three orders of two ballots | Unlimited losses and restarts | No violation in 12.0 million states |
+| 3, 1, 1 | One loss; one restart; one replacement | None in 5.9 million |
+| 1, 3, 1 | Two losses | None in 4.8 million |
+| Three ballots; 3, 1, 1 with two faults | | Four searches timed out without one, after 35 to 288 million |
+| 1, 1, 1, with a false statement | One loss | The committed value is lost. |
+
+The model has no growth of a site, which counts as a loss. The tests are `test_attestation_of_new_ids_releases_only_the_images_of_the_running_summit`, and one on real processes in `tests/node/test_replicated_ledgers.py`.
+
+**A rival no longer waits for release 0.5.0** if its manifest or the winner's names incarnations, which only 0.7.0 and later write. The later of the two commits then obeyed the vote log, so no record of the
+cluster's history is needed. The expected failure in `tests/simulation/test_inherited_split.py` passes. That file's other test now omits the incarnations, as 0.5.0 did.

@@ -36,3 +36,11 @@ failed P4 for 60 and 29 images, and seeds 10751 and 10752, with 500 images, had 
 At five times the capacity, throughput stayed above it on 5 and 32 cores, and fell to 0.57 of it on two ([figures](../../decisions/image-budget.md)). The summit takes every image at once, and its ledger's time for that is lost to the votes.
 In the simulator, with a CPU cost at the summit too, the first 15 s of such a burst have 0.35 of the capacity and the next 0.15.
 `tests/simulation/test_overload.py::test_throughput_stays_at_capacity_in_a_burst_that_also_saturates_the_summit` is a strict expected failure.
+
+## Budgets for each class of events
+
+That test now passes, over three periods. [The decision](../../decisions/ledger-overload.md) has the causes, the fix and the figures. The rules are tested in `tests/ledger/test_event_queue.py`,
+`tests/publication/test_ballot_slots.py` and `tests/simulation/test_overload.py`. `reference retire` and `verify` now read a backlog in slices.
+
+The stop of 47 s on 60 machines, after the summit's active ledger and a relay were paused during a mosaic, did not recur as a stop. The same faults with starved siblings cut release 0.7.0 to 0.1 to 3.0
+batches a second of 22, with gaps of 11 s, so this is its probable cause.

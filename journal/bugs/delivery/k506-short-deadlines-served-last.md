@@ -26,3 +26,8 @@ Shares are as before, so a short deadline cannot starve another instrument.
 
 The whole load on eight idle cores, far above the capacity, one run: the median is 27 s for the short deadline and 124 s for the others, and the slowest 1% take 162 and 181 s. Of 240 images, 159 were still late.
 The ledgers' event queues and the gateways have no weights, and a ledger opens late images in the order of their manifests, so an image that has missed its deadline waits behind the whole late backlog.
+
+## At the ledgers
+
+New images now take turns by instrument in a ledger's event queue, and late images are opened through a fair queue ([K785](k785-waiting-images-hold-credits.md)).
+`tests/simulation/test_waiting_images.py` shows both a late image and its files passing another instrument's backlog. The whole load was not run again, and the event queue has no weights.

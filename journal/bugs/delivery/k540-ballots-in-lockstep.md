@@ -34,3 +34,8 @@ Batches in each 5 s from the kill on, with three ledgers a site. The capacity is
 
 On saturated cores the rate during a burst is still well below the capacity while the summit takes the uploads, and again while `main` and `archive` fetch the batches and manifests of an outage.
 In a real run on five busy cores, every second of that time went to work that had to be done once. That is K64.
+
+## After the budgets of K64
+
+In the simulator, with one ledger a site, 4 ms an event and 300 images at 20 a second, the first commit after a restart of `base` came after 5.0 to 6.7 s in release 0.7.0, and now after 4.6 to 7.3 s.
+The 10 to 15 s did not recur with this load, and nothing was changed for it. The backlog drains in 33 to 49 s instead of 39 to 61 s, and is smaller at the restart.
