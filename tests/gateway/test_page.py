@@ -110,11 +110,12 @@ async def test_filter_error_is_at_the_field_and_the_command_selects_the_same_ale
     condition = "alertId LIKE 'command:%' AND snr > 10\nAND detector <> 'it''s \"$(exit)\" `x` \\ <u>é</u>!'"
     async with open_gateway_page(gateway.url, gateway.token) as page:
         field = page.locator("#filter")
+        running_command = await page.locator("#command").inner_text()
         await apply_filter(page, "band = '🔭' AND snrr > 5")
         await expect(field).to_have_accessible_description(re.compile("snrr"))
         await expect(field).to_have_attribute("aria-invalid", "true")
         assert await page.evaluate("getSelection().toString()") == "snrr"
-        await expect(page.locator("#command")).not_to_contain_text("snrr")
+        await expect(page.locator("#command")).to_have_text(running_command)
         for example in await page.locator("#examples button").all():
             await example.click()
             await expect(page.locator("#connection .badge")).to_have_text("Live")
