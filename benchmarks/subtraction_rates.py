@@ -2,8 +2,9 @@
 
 Each field is observed twice: with changes of every brightness, and with four new sources at random positions
 that are 0.75 magnitudes brighter than the limit that the first observation stated. A *pull* is
-(measured - true) / error. Intervals are 95%, from a bootstrap over fields. Exits with status 1 if a target
-is missed. Seeds below 100,000 were used in development.
+(measured - true) / error, and its rms includes a bias.
+Intervals are 95%, from a bootstrap over fields. Exits with status 1 if a target is missed.
+Seeds below 100,000 were used in development.
 
 To compare another pipeline on the same frames, give it the limits that `builtin-1` wrote:
 
@@ -114,12 +115,10 @@ def report_kind(kind, results, is_small_sample):
         counts, sums, squares = ([(values**power).sum() for values in pulls] for power in range(3))
         if (count := sum(counts)) < MIN_PULL_COUNT:
             return True
-        deviation, low, high = estimate_interval(
-            lambda count, total, square: np.sqrt(square / count - (total / count) ** 2), counts, sums, squares
-        )
-        moments = f"mean {sum(sums) / count:.2f}, rms {math.sqrt(sum(squares) / count):.2f}"
-        print(f"  pull, {label}: {deviation:.2f} ({low:.2f} to {high:.2f}), {moments}, of {count:.0f}")
-        low, high = (low, high) if is_small_sample else (deviation, deviation)
+        rms, low, high = estimate_interval(lambda count, square: np.sqrt(square / count), counts, squares)
+        mean = sum(sums) / count
+        print(f"  pull, {label}: rms {rms:.2f} ({low:.2f} to {high:.2f}), mean {mean:.2f}, of {count:.0f}")
+        low, high = (low, high) if is_small_sample else (rms, rms)
         return high >= PULL_LIMITS[0] and low <= PULL_LIMITS[1]
 
     report_rate("refused", "refused", "fields")

@@ -11,6 +11,7 @@ from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import SkyLevel, compute_median
 from polaris_subtraction.difference import Difference
+from polaris_subtraction.line_noise import measure_line_variances
 from polaris_subtraction.matching import Match
 from polaris_subtraction.samples import get_window
 from polaris_subtraction.saturation import Column
@@ -23,6 +24,8 @@ _WINDOWS = np.array(
 _FIRST_WINDOWS = _WINDOWS[:1, :, ::2].copy()
 _MIN_NOISE_RATIO = 1.5
 """One window's estimate has an error of 12%."""
+_MIN_LINE_NOISE_RATIO = 1.1
+"""A smaller excess, as beside the photon noise of a bright star, does not count."""
 _MAX_TESTED_SNR = 60
 
 
@@ -72,4 +75,15 @@ def measure_local_noise(
     for index in np.flatnonzero(raised):
         nearby = np.sort(np.abs(get_window(difference.score, x[index], y[index], 10)), None)
         raised[index] *= nearby[len(nearby) * 4 // 5] ** 2 > raised[index] * noise[index]
-    return np.asarray(raised)
+    rows, excesses = (
+        np.flatnonzero((scores != 0) & (np.abs(scores) < _MAX_TESTED_SNR * noise)),
+        np.zeros(x.size),
+    )
+    for (pixels, sky), share, variance in zip(
+        images, difference.noise_shares, difference.filter_variances, strict=True
+    ):
+        excesses[rows] += share * measure_line_variances(
+            pixels, sky.threshold_noise, x[rows], y[rows], variance
+        )
+    line_noise = np.sqrt(noise**2 + lowest**2 * excesses)
+    return np.asarray(np.maximum(raised, line_noise * (line_noise > _MIN_LINE_NOISE_RATIO * noise)))

@@ -34,6 +34,7 @@ _MAX_SOURCE_COUNT = 12
 _CORE_OFFSETS = np.array([0, -1, 1, -1j, 1j])
 _RING_RADII_SIGMA = 1 + 0.75 * np.arange(8)
 """The last two rings give the background."""
+_CORE_RADIUS_SIGMA = 0.25
 _DIRECTIONS = np.exp(2j * np.pi * (np.arange(12) + 0.5) / 12)
 _RING_OFFSETS = np.outer(_RING_RADII_SIGMA, _DIRECTIONS).ravel()
 _HALO_OFFSETS = np.outer((8.5, 12), _DIRECTIONS).ravel()
@@ -49,8 +50,10 @@ _WING_PRIOR = (1.07, 0.07)
 """Mean and standard deviation. A Gaussian has 1, and a Moffat profile with an exponent of 2.5 has 1.25."""
 _MIN_WING_FACTOR = 0.7
 """The flat top of a defocused star gives about 0.8."""
-_OUTER_WING_SHARE = (0.12, 0.06)
-"""The light beyond the rings over that of the wings within them, and its error, for Moffat profiles."""
+_OUTER_LIGHT_CURVATURE, _OUTER_LIGHT_RANGE = 3.6, (1.06, 1.22)
+"""See `_estimate_outer_light`. The range is that of the wing factors for Moffat exponents from 5 to 2."""
+_OUTER_LIGHT_ERROR = 0.03
+"""Relative to the light of the wings within the rings."""
 _WING_SCATTER = 0.006
 _WING_RATIO_ERROR = 0.03
 """The wings of two images differ by about this much, beyond what the match removes."""
@@ -104,6 +107,15 @@ def _read_pixels(pixels: Pixels, x: Column, y: Column, offsets: Points) -> NDArr
     return samples
 
 
+def _estimate_outer_light(wing_factors: Column | float) -> Column:
+    """Return what a Moffat profile adds to its wing factor beyond the rings.
+
+    See journal/bugs/subtraction/k670-bias-of-bright-sources.md.
+    """
+    excesses = np.clip(wing_factors, *_OUTER_LIGHT_RANGE) - _OUTER_LIGHT_RANGE[0]
+    return np.asarray(_OUTER_LIGHT_CURVATURE * excesses**2)
+
+
 def _fit_cores(cores: NDArray[np.float64], variance: Vector) -> tuple[Points, Column, Column]:
     """Return the offset, the height and the width of the Gaussian through each row of five pixels."""
     left, right, above, below = np.log(cores[:, 1:] / cores[:, :1]).T
@@ -132,10 +144,15 @@ def _fit_shapes(samples: NDArray[np.float64], variance: Vector) -> Shapes:
     exponents = (offsets.real**2 / variance[0] + offsets.imag**2 / variance[1]) / (-2 * widths[:, None])
     rings = rings - (heights[:, None] * np.exp(exponents)).reshape(rings.shape)
     levels, fluxes = compute_median(rings), heights * widths
-    wings, rings = (levels - sky)[:, :-2] @ _RING_AREAS, rings - levels[..., None]
+    # The samples are rounded to pixels, which moves a ring by up to half of the distance to the next.
+    radii = compute_median(np.sqrt(-2 * exponents * widths[:, None]).reshape(rings.shape))
+    areas = radii[:, :-2] * (radii[:, 1:-1] - np.insert(radii[:, :-3], 0, _CORE_RADIUS_SIGMA, axis=1)) / 2
+    wings, rings = ((levels - sky)[:, :-2] * areas).sum(axis=1), rings - levels[..., None]
     errors = _WING_ERROR_PER_NOISE * 1.6 * compute_median(np.abs(rings[:, 4:]).reshape(len(rings), 48))
     residuals = rings.reshape(offsets.shape).T / fluxes
-    halos = _HALO_AREA * (sky[:, 0] + halo - 2 * distant_sky) - _OUTER_WING_SHARE[0] * wings
+    halos = _HALO_AREA * (sky[:, 0] + halo - 2 * distant_sky) - fluxes * _estimate_outer_light(
+        1 + wings / fluxes
+    )
     return np.vstack(
         [heights, widths, 1 + wings / fluxes, errors / np.abs(fluxes), halos / fluxes, residuals]
     )
@@ -188,10 +205,12 @@ def measure_total_scale(science: Shapes, reference: Shapes, refinement: Refineme
     after, before = (
         shapes[WING_FACTOR] + _measure_extra_light(shapes).share for shapes in (science, reference)
     )
+    # The slope is that at the typical star, because the noise of each star would bias a convex function.
+    typical = compute_median(replace_nan(after + before)) / 2 if after.size else 1.0
+    slope = float(np.diff(_estimate_outer_light(typical + np.array([-0.01, 0.01])))[0]) / 0.02
     ratios = (science[:WING_FACTOR] / reference[:WING_FACTOR]).prod(axis=0) * after / before
-    wing_changes = after / before - 1
-    errors = np.hypot(np.hypot(science[WING_ERROR], reference[WING_ERROR]), _WING_SCATTER)
-    logarithms = np.log(ratios) + _OUTER_WING_SHARE[0] * wing_changes
+    errors = np.hypot((1 + slope) * np.hypot(science[WING_ERROR], reference[WING_ERROR]), _WING_SCATTER)
+    logarithms = np.log(ratios) + slope * (after / before - 1)
     prior = math.log(refinement.scale_factor), math.sqrt(refinement.covariance[0, 0] + _WING_RATIO_ERROR**2)
     logarithm, error = _combine_estimates(logarithms, errors, prior)
     return math.exp(logarithm), error
@@ -223,9 +242,10 @@ def _estimate_profile(difference: Difference, stars: Shapes, changes: Peaks, snr
     wing_errors = np.hypot(shapes[WING_ERROR, is_narrow], _WING_SCATTER)
     factor, error = _combine_estimates(shapes[WING_FACTOR, is_narrow], wing_errors, _WING_PRIOR)
     extra_light = _measure_extra_light(shapes[:, is_narrow] if is_confirmed else shapes)
+    lower, outer, upper = _estimate_outer_light(factor + error * np.array([-1, 0, 1])).tolist()
     factor = max(factor, _MIN_WING_FACTOR) + extra_light.share
-    error = math.hypot(error, _OUTER_WING_SHARE[1] * (factor - 1), extra_light.error)
-    factor += _OUTER_WING_SHARE[0] * max(factor - 1, 0)
+    error = math.hypot(error + (upper - lower) / 2, _OUTER_LIGHT_ERROR * (factor - 1), extra_light.error)
+    factor += outer
     # A distant second image is a change itself, and has no second image in the difference.
     second_peak = max(extra_light.second_peak, _measure_extra_light(stars).second_peak)
     is_confirmed = is_confirmed and factor < 1.4 and second_peak < _MAX_SECOND_PEAK

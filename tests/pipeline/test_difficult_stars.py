@@ -233,3 +233,13 @@ def test_small_change_of_the_only_bright_star_is_reported_or_named_in_most_field
             assert_detections_match(get_detections(reply), [TRANSIENT], 2)
         count += result.alert_count == 1 or any("changes of" in item.reason for item in result.problems)
     assert count >= min_count
+
+
+@pytest.mark.parametrize("is_row", [False, True])
+@pytest.mark.parametrize("width", [1, 2, 4])
+def test_noisy_lines_give_only_the_transient(tmp_path, width, is_row):
+    noise = np.where(X // width == 136 // width, 25, 5) + np.zeros((SIDE, SIDE))
+    stars, source = create_stars(1), (60.3, 60.6, 600)
+    signals = [render_gaussians(SIDE, [*stars, source]), render_gaussians(SIDE, stars)]
+    frames = add_noise(signals, 0, noise.T if is_row else noise)
+    assert_detections_match(detect_in_arrays(tmp_path, *frames), [source])

@@ -37,3 +37,16 @@ another field were accepted.
 
 **Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Windows of 3 x 75 pixels find noisy strips, and alerts there
 have the flag `noise_uncertain`. At five times the noise, 16 frames give 4 false alerts with 8 columns, and 95 with 4. That remains a measured limit.
+
+**Single lines.** The strips' windows did see four noisy columns, but the score had to scatter in a window of 21 pixels too. `line_noise.py` now measures each row and column under a faint peak over 160 pixels,
+and weights it as the filter does. False alerts in 32 frames, half with rows and half with columns (`test_noisy_lines_give_only_the_transient`):
+
+| Width | Twice the noise, before | After | Five times, before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 1 | 0 | 153 | 0 |
+| 2 | 7 | 1 | 242 | 0 |
+| 4 | 18 | 1 | 205 | 0 |
+| 8 | 11 | 1 | 8 | 0 |
+
+The same transients are found. With second differences, 24% of the measurements in crowded fields passed for noisy, and the flagged share doubled to 17%.
+Fourth differences, and a threshold that rises with the neighboring lines' noise, leave 1% and 9.0% (8.6% before).
