@@ -37,9 +37,6 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 
 ## Seen outside a cluster
 
-- With the adjacent detector's reference, `builtin-1` returned a result for 1 of 60 pairs of the `tiny` sky: seed 0, exposure 4, science file 3, reference file 2.
-- Fluxes were 20 to 30% too low without a warning in two crowded fields.
-- A TPV header with `CDELT` and `CROTA2` gave positions that were tens of degrees off without a warning, as it does in astropy.
 - A padded pair of 85 megapixels at `-q 1` takes 13 s of CPU time to read and mask, of the 18 s that its compressed size allows.
 
 ## Examined, and left as they are

@@ -105,7 +105,8 @@ def test_magnitude_combines_both_zero_points(science, reference, flux_scales, ex
         flux_scales=flux_scales and np.array(flux_scales),
     )
     assert calibration.magnitude == pytest.approx(expected, nan_ok=True)
-    expected_errors = np.where(np.isnan(expected), np.nan, 0.010857)
+    disagreement = 0.02 if science == 25.52 else 0  # No problem names it, so it adds to the error.
+    expected_errors = np.where(np.isnan(expected), np.nan, np.hypot(0.010857, disagreement))
     assert calibration.magnitude_error == pytest.approx(expected_errors, abs=1e-5, nan_ok=True)
     assert len(calibration.problems) == problem_count
 

@@ -13,8 +13,11 @@ from scipy import ndimage
 from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch
+from polaris_relay.pipeline.detection import run_pipeline
+from polaris_relay.pipeline.inputs import open_file_pair
+from polaris_relay.plugin.interface import Detections
 from tests.expected_failures import parametrize_trigger
-from tests.pipeline.frames import process_files, write_pair
+from tests.pipeline.frames import create_task, process_files, write_pair
 from tests.pipeline.moffat_frames import GAIN, SIDE, SKY_ELECTRONS, add_noise, draw_stars, render_sources
 
 ZERO_POINT = 27.0
@@ -152,7 +155,7 @@ def test_errors_cover_a_gain_step_that_two_bright_stars_show(tmp_path, step, see
 
 
 @pytest.mark.parametrize("field", ["psf_flux", "magnitude"])
-@parametrize_trigger("flux", 1e4, 1e6, "K670: the error omits half of the bias of the wing factor")
+@pytest.mark.parametrize("flux", [1e4, 1e6])
 def test_errors_of_a_bright_source_cover_its_residuals(tmp_path, flux, field):
     pulls, changes = [], [(30, 40, flux), (70, 150, flux), (200.3, 220.6, flux), (300.5, 100.2, flux)]
     expected = flux / GAIN if field == "psf_flux" else compute_magnitude(flux)
@@ -208,7 +211,7 @@ def test_stars_behind_small_patches_give_no_unflagged_alert(tmp_path, radius, qu
     assert unflagged_count >= 11
 
 
-@parametrize_trigger("flux", 1e5, 3000, "K490: the dither of the patch is nearly the noise of the sky")
+@pytest.mark.parametrize("flux", [1e5, 3000])
 def test_star_behind_a_coarsely_dithered_patch_gives_no_unflagged_alert(tmp_path, flux):
     rng, (rows, columns) = np.random.default_rng(0), np.indices((SIDE, SIDE))
     stars = [*draw_field(rng), (200, 200, flux)]
@@ -216,6 +219,18 @@ def test_star_behind_a_coarsely_dithered_patch_gives_no_unflagged_alert(tmp_path
     images[0, np.hypot(columns - 200, rows - 200) < 4] = 0
     batch = process_pair(tmp_path, *(compress_and_decompress(tmp_path, pixels, 0.25) for pixels in images))
     assert count_false_alerts(batch, []) == 0
+
+
+@parametrize_trigger("image_index", 0, 1, "K490: a padded faint star of the reference is a new source")
+def test_faint_stars_behind_dithered_patches_give_no_unflagged_alert(tmp_path, image_index):
+    rng, (rows, columns) = np.random.default_rng(0), np.indices((SIDE, SIDE))
+    faint_stars = [(x, y, 3000) for x in (175, 200, 225) for y in (175, 200, 225)]
+    stars = draw_field(rng) + faint_stars
+    images = np.array([observe_sources(rng, stars), observe_sources(rng, stars)]) - SKY_ELECTRONS / GAIN
+    for x, y, _ in faint_stars:
+        images[image_index, np.hypot(columns - x, rows - y) < 4] = 0
+    batch = process_pair(tmp_path, *(compress_and_decompress(tmp_path, pixels, 0.25) for pixels in images))
+    assert all(find_alert(batch, star).flags for star in faint_stars)
 
 
 @pytest.mark.parametrize("is_dithered", [False, True])
@@ -330,3 +345,28 @@ def test_reference_distance_does_not_depend_on_the_science_seeing(tmp_path, fwhm
         alert = find_alert(batch, star)
         assert alert.reference_distance < 1.5 * ARCSECONDS_PER_PIXEL
         assert alert.reference_magnitude == pytest.approx(compute_magnitude(star[2]), abs=0.6)
+
+
+@pytest.mark.parametrize("card_error", [0.0, 0.08, -0.08])
+def test_magnitude_error_covers_a_slightly_wrong_zero_point(tmp_path, card_error):
+    rng, change = np.random.default_rng(0), (200, 200, 3e5)
+    stars = draw_field(rng)
+    frames = observe_sources(rng, [*stars, change]), observe_sources(rng, stars, 4)
+    alert = find_alert(process_pair(tmp_path, *frames, {"MAGZP": ZERO_POINT + card_error}), change)
+    assert abs(alert.magnitude - compute_magnitude(change[2])) < 2 * alert.magnitude_err
+    assert alert.magnitude_err < 0.02 + abs(card_error)
+
+
+def test_plugin_that_overwrites_its_pixels_keeps_the_flag_of_a_padded_patch(tmp_path):
+    def overwrite_pixels(science, reference, parameters):
+        science.pixels[:] = np.random.default_rng(0).normal(200, 10, science.pixels.shape)
+        return Detections([200], [200], [-5000], [100])
+
+    rng = np.random.default_rng(0)
+    stars = [*draw_field(rng), (200, 200, 1e4)]
+    science = observe_sources(rng, stars)
+    science[195:206, 195:206] = SKY_ELECTRONS / GAIN
+    paths = write_pair(tmp_path, science, observe_sources(rng, stars, 4), HEADER)
+    with open_file_pair(create_task(*paths), *paths) as files, np.errstate(all="ignore"):
+        (alert,) = list_alerts(Batch(image_id="image", results=(run_pipeline(files, overwrite_pixels, {}),)))
+    assert alert.flags == ["lossy_pixels"]

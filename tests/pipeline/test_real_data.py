@@ -55,6 +55,11 @@ def test_injected_source_is_found_at_its_sky_position(tmp_path, name):
         assert detections["dec"] == pytest.approx(expected.dec.deg, abs=1e-8)
 
 
+def test_faint_defocused_frames_of_a_cluster_are_subtracted():
+    reply = process_files(SAMPLES / "M13_blue_0002.fits", SAMPLES / "M13_blue_0001.fits")
+    assert len(get_detections(reply)) == 0
+
+
 def test_ztf_detection_is_the_most_significant_alert(tmp_path):
     with (SAMPLES / "1127495406315015005.avro").open("rb") as stream:
         packet = next(fastavro.reader(stream))

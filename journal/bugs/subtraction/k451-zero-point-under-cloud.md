@@ -13,3 +13,6 @@ whenever the science image is the fainter, however small the difference.
 **Limits.** The correction needs a zero point in the reference too. A science header that differs from the reference's, and is wrong by less than 0.1, is still believed.
 
 **Test.** `tests/pipeline/test_cloud_calibration.py`.
+
+**A small disagreement.** A science zero point within 0.1 magnitudes of the measured one is still used. What exceeds twice the error of the flux scale now adds to the calibrated errors, because either header may be the wrong one
+(`test_open_finds.py::test_magnitude_error_covers_a_slightly_wrong_zero_point`).

@@ -95,3 +95,15 @@ The step rule is quadratic: 5,000 precise peaks that all differ by about 10% tak
 ## K468
 
 Unchanged. `k465-blends-and-asymmetric-profiles.md` shows that one number cannot be deeper and keep its 95%; a fix needs a new stored field.
+
+## K490: faint stars
+
+A negative alert whose 21 central pixels are as flat as dither now has `lossy_pixels` if the sky's kurtosis shows coarse dither. A star of 3,000 electrons behind a radius of 4, unflagged false alerts in 26 frames:
+
+| q | 4 | 1 | 0.5 | 0.35 | 0.25 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1 | 1 | 1 | 7 | 20 |
+| After | 1 | 1 | 1 | 7 | 0 |
+
+With all pixels, the wings of stars hid the kurtosis (2.8 to 3.2 at q = 0.25), so only the darker half of the runs of 8 pixels counts. At q = 0.35 the test finds 1 frame of 26.
+The same rule in the reference would flag nearly every new source, so a patch there remains (`test_faint_stars_behind_dithered_patches_give_no_unflagged_alert`).

@@ -13,7 +13,9 @@ of 256 pixels). With three of them the stars under the cloud became 7 to 21 nega
 three neighbors has faded too, and a position gets the lowest value of its three nearest stars, times any fitted surface. Below 0.5 the area is unsearched. Elsewhere the lowest
 value divides the limit. The scan runs only with two or more alerts of faded sources.
 
-The negative alerts under a cloud are unchanged.
+An alert beside four or more connected faded stars has the flag `scale_unmeasured`, for any pipeline (`test_stars_under_a_cloud_give_no_unflagged_alert`). The first version flagged beside two, as the limits do.
+In the audit's fields, where a quarter of the stars vary, that raised the flagged share from 2.6% to 30%. With four it is 5.6%. A cloud over two or three stars thus still gives unflagged alerts, as variable stars would.
+`test_many_variable_stars_do_not_raise_the_threshold` had nine adjacent faded stars without a flag. It now expects flags for those, and none for nine separate ones.
 
 ### K645: a small cloud
 

@@ -1,14 +1,15 @@
-# K763: a frame of the right field is refused as another field (open)
+# K763: a frame of the right field was refused as another field
 
 **Found by.** The release audit, seed 10752, without a fault: 1 of about 11,800 simulated detectors of 200 by 200 pixels in two runs.
 
-**Symptom.** The detector fails with "the best match removes only 32% of its sources", and has no alerts. `reprocess` with the same reference
-fails again. The audit found that 0.6.0 subtracts the pair, so this is a regression. The check dates from 9279ee7b (K286, K289).
+**Symptom.** The detector failed with "the best match removes only 32% of its sources". 0.6.0 subtracted the pair. The check dates from 9279ee7b (K286, K289).
 
-**Cause, as far as known.** `verify_registration` needs 50%. The match that it rejects rests on three stars, and has a flux scale of 0.44.
-Why the fit ends there was not traced.
+**Cause.** Three variable stars had faded to 0.44, 0.47 and 0.47, and outvoted the constant ones, whose ratios of 0.97, 1.03 and 1.08 agreed less well.
 
-**Tried.** Without the check, the pair gives 14 detections, 10 of them with a signal-to-noise ratio under 3. So a lower threshold is no fix:
-it would replace a named failure with doubtful alerts, and admit other fields again.
+**Failed attempt.** Without the check, the pair gave 14 detections at the wrong scale, so a lower threshold is no fix.
 
-**Test.** `tests/pipeline/test_refused_field.py`, a strict expected failure. Its control subtracts the reference from itself.
+**Fix.** If the check fails, the match is repeated with the other stars. It counts only if it removes half of at least 16 blocks. The frame now has the scale 0.999 and 10 flagged alerts.
+
+**Not reproduced.** A later audit had two such failures on one detector of its 36-detector field. Eleven seeds of that field (5,400 detectors) had none; ten of them also ran before the change.
+
+**Test.** `tests/pipeline/test_refused_field.py::test_frame_of_the_reference_field_is_subtracted`.

@@ -28,3 +28,6 @@ At `-q 4`, a strip of one column at the sky's level is masked, but an isolated p
 quiet sky in 17 of 48 unpadded images, of which none has a masked pixel now.
 
 **Later.** Such input is now [flagged or refused](../../decisions/lossy-input.md).
+
+**Plug-ins.** The test around each alert read pixels that a plug-in may have overwritten. It now reads the copy that the relay decodes for its own registration
+(`test_open_finds.py::test_plugin_that_overwrites_its_pixels_keeps_the_flag_of_a_padded_patch`).

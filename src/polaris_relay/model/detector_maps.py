@@ -31,6 +31,13 @@ def create_lattice(side: int = LATTICE_SIDE) -> Points:
     return np.asarray(steps + 1j * steps[:, None]).ravel()
 
 
+def trace_outline(lattice: Corners) -> Corners:
+    """Return the outermost points of `lattice`, in order around it."""
+    indexes = np.arange(len(lattice)).reshape(math.isqrt(len(lattice)), -1)
+    sides = indexes[0, :-1], indexes[:-1, -1], indexes[-1, :0:-1], indexes[:0:-1, 0]
+    return tuple(lattice[index] for index in np.concatenate(sides))
+
+
 @cache
 def _get_basis(side: int) -> NDArray[Any]:
     return np.linalg.inv(np.vander(np.linspace(0, 1, side)))

@@ -131,12 +131,13 @@ def _calibrate_detections(
 def _flag_lossy_alerts(columns: Columns, doubts: list[MaskDoubts], has_one_shape: bool) -> Mask:
     science, reference = (doubt.lossy_regions for doubt in doubts)
     x, y, is_negative = columns["x"], columns["y"], columns["flux"] < 0
+    is_lossy = science.flag_positions(x, y, is_negative)
+    if is_negative.any():
+        is_lossy[is_negative] |= science.flag_vanished_stars(x[is_negative], y[is_negative])
     if "reference_x" not in columns and not has_one_shape:  # The alerts may be anywhere in the reference.
-        return science.flag_positions(x, y, is_negative) | bool(reference)
+        return is_lossy | bool(reference)
     reference_position = columns.get("reference_x", x), columns.get("reference_y", y)
-    return science.flag_positions(x, y, is_negative) | reference.flag_positions(
-        *reference_position, ~is_negative
-    )
+    return is_lossy | reference.flag_positions(*reference_position, ~is_negative)
 
 
 def _process_extension(
@@ -160,8 +161,9 @@ def _process_extension(
     relation_warning = None
     if not hasattr(pipeline, "measures_relation"):
         is_registered = needs_registration or getattr(pipeline, "registers_reference", False)
+        doubts = []  # The test around each alert reads their pixels.
         valid, relation_warning = complete_detections(
-            valid, *files.read_images(index), had_registered_reference=is_registered
+            valid, *files.read_images(index, doubts), had_registered_reference=is_registered
         )
     columns = valid.columns
     rows = _create_rows(pipeline, len(columns["x"]))

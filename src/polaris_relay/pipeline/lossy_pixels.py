@@ -56,6 +56,12 @@ _MIN_VOTE_COUNT = 8
 """Fewer quiet windows in an image, as of one small patch, cannot show that their noise is Gaussian."""
 _CHUNK_PIXELS = 32
 _MIN_SKY_DISTANCE_SIGMA = 5
+_RUN_PIXELS = 8
+_MIN_SOURCE_SIGMA = 5
+_TAIL_SAMPLE_COUNT = 262_144
+_MIN_TAIL_SAMPLE_COUNT = 16_384
+_MAX_DITHERED_SKY_KURTOSIS = 2.93
+"""Gaussian sky has 3, and 2.7 after dither with a step of 4 sigma."""
 _SAMPLE_ROW_COUNT = 32
 _SEGMENT_PIXELS = 128
 _SKY_QUANTILE = 0.9
@@ -179,6 +185,32 @@ def _measure_sky_noise(pixels: Pixels) -> float:
     return float(medians[round(_SKY_QUANTILE * (len(medians) - 1))]) if len(medians) else 0
 
 
+@compile_loop
+def _is_coarsely_dithered(pixels: Pixels, noise: float) -> bool:
+    """Return whether the sky's noise has the short tails that uniform dither of over 3 sigma gives."""
+    count, second, fourth = 0, 0.0, 0.0
+    means, limit = np.empty(pixels.shape[1] // _RUN_PIXELS), (_MIN_SOURCE_SIGMA * noise) ** 2
+    for row in range(0, len(pixels), max(pixels.size // _TAIL_SAMPLE_COUNT, 1)):
+        line = pixels[row]
+        for run in range(means.size):
+            total = 0.0
+            for index in range(_RUN_PIXELS):
+                total += line[np.uint64(run * _RUN_PIXELS + index)]
+            means[run] = total / _RUN_PIXELS
+        for run in range(means.size - means.size % 8):
+            darker_count = 0
+            for other in range(run - run % 8, run - run % 8 + 8):
+                darker_count += means[other] < means[run]
+            if darker_count < 4 and math.isfinite(means[run]):  # The darker half has no wings of stars.
+                squares = powers = 0.0
+                for index in range(_RUN_PIXELS):
+                    square = (line[np.uint64(run * _RUN_PIXELS + index)] - means[run]) ** 2
+                    squares, powers = squares + square, powers + square * square
+                if powers < limit * limit:
+                    count, second, fourth = count + _RUN_PIXELS, second + squares, fourth + powers
+    return count >= _MIN_TAIL_SAMPLE_COUNT and fourth * count < _MAX_DITHERED_SKY_KURTOSIS * second**2
+
+
 def _measure_kurtosis(rows: Pixels) -> Pixels:
     """Return that of each of `rows`, or NaN for a constant one."""
     offsets = rows - rows[:, :1]
@@ -263,6 +295,10 @@ def _create_cells(shape: tuple[int, ...]) -> Mask:
     return np.zeros([-(-length // _CELL_PIXELS) for length in shape], np.bool_)
 
 
+def compile_dither_test() -> None:
+    _is_coarsely_dithered(np.zeros((1, 1), np.float32), 1.0)
+
+
 class LossyRegions:
     """The doubtful pixels of one image, in cells of _CELL_PIXELS a side."""
 
@@ -305,6 +341,24 @@ class LossyRegions:
                     _mask_dither(pixels, noise, cells)
                     cells = _flag_dither(pixels, noise, errors, coarse_margin=1)
                 self._cells |= cells
+
+    def flag_vanished_stars(self, x: NDArray[np.float64], y: NDArray[np.float64]) -> Mask:
+        """Return whether each position is as flat as padding, if coarse dither makes that resemble sky."""
+        offsets = _DISC_OFFSETS[:_MIN_DISC_PIXELS]
+        rows, columns = (
+            (np.rint(values).astype(np.intp)[:, None] + offsets[:, axis]).clip(
+                0, self._pixels.shape[axis] - 1
+            )
+            for axis, values in enumerate((y, x))
+        )
+        is_flat = np.ptp(self._pixels[rows, columns], axis=1) < _MAX_COARSE_SIGMA * self._noise
+        if (
+            is_flat.any()
+            and _is_coarsely_dithered(self._pixels, self._noise)
+            and self._has_noise(self._pixels)
+        ):
+            return np.asarray(is_flat)
+        return np.zeros(len(x), np.bool_)
 
     def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64], is_fainter: Mask) -> Mask:
         """Return whether each alert overlaps a doubtful pixel. `is_fainter` compares with the other image."""

@@ -12,6 +12,7 @@ import msgspec
 from polaris_relay.gateway_api.geometry import enclose_polygons
 from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.batch import Batch, Corners, DetectorResult, DetectorStatus
+from polaris_relay.model.detector_maps import trace_outline
 from polaris_relay.model.manifest import BatchManifest
 
 WHOLE_SKY_DEGREES = 180.0
@@ -31,6 +32,7 @@ class Gap(msgspec.Struct, frozen=True, array_like=True):
     losses: tuple[Loss, ...]
     """One with `corners`, or else all of the image whose corners are unknown."""
     corners: Corners | None
+    """More than four if the edges are curved."""
     other_corners: tuple[Corners, ...] = ()
     """Without `corners`, the detectors whose positions are known. The gap lies beside them."""
 
@@ -57,8 +59,11 @@ def list_gaps(manifest: BatchManifest, batch: Batch) -> Iterator[Gap]:
     results = [*batch.results]
     if manifest.exposure.is_science:
         results += (DetectorResult(detector, DetectorStatus.NO_REFERENCE) for detector in sorted(skipped))
+    outlines: dict[tuple[str, str | None], Corners] = {}
     for result in batch.results:
         for footprint in result.footprints:
+            if footprint.sky_lattice:
+                outlines[result.detector, footprint.extension] = trace_outline(footprint.sky_lattice)
             for area in footprint.unsearched_areas:
                 file_name = file_names.get(result.detector, result.detector)
                 yield Gap((Loss(result.detector, footprint.extension, DetectorStatus.OK, file_name),), area)
@@ -69,7 +74,7 @@ def list_gaps(manifest: BatchManifest, batch: Batch) -> Iterator[Gap]:
                 item.detector, item.extension, item.status, file_names.get(item.detector, item.detector)
             )
             if item.corners:
-                yield Gap((loss,), item.corners)
+                yield Gap((loss,), outlines.get((item.detector, item.extension), item.corners))
             else:
                 unlocated.append(loss)
     if unlocated:

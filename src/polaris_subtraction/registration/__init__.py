@@ -9,7 +9,7 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.plugin.interface import Image
 from polaris_subtraction.local_noise import measure_noise_ratios
 from polaris_subtraction.matching import STAR_COUNT, Match, match_images, match_known_stars
-from polaris_subtraction.registration.binning import bin_image, unbin_match
+from polaris_subtraction.registration.binning import bin_image, bin_points, unbin_match, unbin_points
 from polaris_subtraction.registration.evidence import (
     MIN_BLOCK_COUNT,
     has_reference_sources,
@@ -109,6 +109,19 @@ def _apply_binned_match(science: Image, reference: Image, binned: Match) -> tupl
     return reference, binned
 
 
+def _match_binned_sources(
+    science: Image, reference: Image, match: Match, registration: Registration, factor: int
+) -> Match:
+    """Measure the reference's sources where `registration` expects them, which suits faint wide stars."""
+    images = bin_image(science, factor), bin_image(reference, factor)
+    binned = replace(
+        registration,
+        transform=lambda points: bin_points(registration.transform(unbin_points(points, factor)), factor),
+        paired_sources=bin_points(registration.expected_sources, factor),
+    )
+    return unbin_match(_match_by_search(*images, match_images(*images), binned)[1], factor, match)
+
+
 def _confirm_by_pixels(
     science: Image, reference: Image, match: Match, error: UnpairedSourcesError, binned: Match | None
 ) -> tuple[Image, Match]:
@@ -117,7 +130,19 @@ def _confirm_by_pixels(
         _match_by_search(science, reference, match, replace(item, paired_sources=item.expected_sources))
         for item in error.candidates
     ]
-    pairs += [_apply_binned_match(science, reference, binned)] if binned else []
+    if not binned and min(science.pixels.shape + reference.pixels.shape) >= 2 * _MIN_BINNED_SIDE:
+        binned = _match_binned_sources(science, reference, match, error.candidates[-1], 2)
+    if binned and binned.is_measured:
+        # Stars that are too faint to give the offset and the flux scale still give the width of the filter.
+        variance = np.full(2, binned.psf_variance.mean())
+        pairs = [
+            (
+                image,
+                item if item.is_measured else replace(item, psf_variance=variance, source_variance=variance),
+            )
+            for image, item in pairs
+        ]
+        pairs.append(_apply_binned_match(science, reference, binned))
     for registered, candidate in sorted(pairs, key=lambda pair: -pair[1].star_count):
         with contextlib.suppress(InvalidInputError):
             if has_reference_sources(science, registered, candidate):

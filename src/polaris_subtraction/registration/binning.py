@@ -32,6 +32,14 @@ def bin_image(image: Image, factor: int) -> Image:
     return replace(image, pixels=bin_pixels(pixels, factor), compute_sky_positions=compute_sky_positions)
 
 
+def bin_points(points: Points, factor: int) -> Points:
+    return (points - (1 + 1j) * (factor - 1) / 2) / factor
+
+
+def unbin_points(points: Points, factor: int) -> Points:
+    return factor * points + (1 + 1j) * (factor - 1) / 2
+
+
 def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
     """Convert `binned` to the original pixels. `unbinned` supplies their sky levels."""
     center = (factor - 1) / 2
@@ -40,10 +48,6 @@ def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
         binned.flux_variation_error,
         binned.resampling_transform,
     )
-
-    def bin_points(points: Points) -> Points:
-        return (points - complex(center, center)) / factor
-
     return replace(
         binned,
         science_sky=unbinned.science_sky,
@@ -56,8 +60,8 @@ def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
         point_source_count=binned.star_count,
         profile_positions=factor * binned.profile_positions + center,
         measured_positions=factor * binned.measured_positions + center,
-        flux_variation=variation and (lambda points: variation(bin_points(points))),
-        flux_variation_error=error and (lambda points: error(bin_points(points))),
+        flux_variation=variation and (lambda points: variation(bin_points(points, factor))),
+        flux_variation_error=error and (lambda points: error(bin_points(points, factor))),
         resampling_transform=transform
-        and (lambda points: factor * transform(bin_points(points)) + complex(center, center)),
+        and (lambda points: unbin_points(transform(bin_points(points, factor)), factor)),
     )

@@ -151,6 +151,25 @@ def _find_zero_points(
     return values, [disagreement]
 
 
+def _measure_zero_point_doubt(
+    reference: FileImage, zero_points: Column | float, flux_scales: Column, errors: Column | float
+) -> float:
+    """Return the part of a small disagreement with the reference that the relative `errors` omit."""
+    file, hdu = reference
+    try:
+        stated = read_zero_point(header := file.get_header(hdu), file.keywords)
+    except CardError:
+        return 0.0
+    if stated is None or describe_assumed_zero_point(header, file.keywords):
+        return 0.0
+    difference = abs(float(np.median(stated + 2.5 * np.log10(flux_scales) - zero_points)))
+    if not difference < _MAX_ZERO_POINT_DISAGREEMENT:
+        return 0.0
+    return math.sqrt(
+        max((difference / _MAGNITUDE_PER_RELATIVE_FLUX) ** 2 - (2 * float(np.median(errors))) ** 2, 0)
+    )
+
+
 def find_typical_zero_point(science: FileImage, reference: FileImage, flux_scale: Column | None) -> float:
     """Return the zero point of the science image where its flux scale is `flux_scale`, or NaN."""
     return float(_find_zero_points(science, reference, flux_scale)[0])
@@ -185,6 +204,11 @@ def calibrate_sources(
     elif flux_scale_errors is not None and typical_flux_scale_error is not None:
         local_variances = np.maximum(flux_scale_errors**2 - typical_flux_scale_error**2, 0)
         flux_error = np.hypot(flux_error, flux * np.sqrt(local_variances))
+    if flux_scales is not None:
+        errors = 0.0 if flux_scale_errors is None else flux_scale_errors
+        flux_error = np.hypot(
+            flux_error, flux * _measure_zero_point_doubt(reference, zero_points, flux_scales, errors)
+        )
     zero_points = np.broadcast_to(zero_points, len(positions))
     njy_per_count = 10 ** (0.4 * (_AB_MAGNITUDE_OF_NANOJANSKY - zero_points))
     absolute_flux = np.where(flux == 0, np.nan, np.abs(flux)).astype(np.float64)
