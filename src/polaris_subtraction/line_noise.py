@@ -68,7 +68,7 @@ def measure_line_variances(pixels: Pixels, noise: float, x: Column, y: Column, v
                 _sample_line(pixels, line + row - _LINE_RADIUS, along, is_row, screen)
                 count = 0
                 for value in screen:
-                    count += value > limit
+                    count += int(value > limit)
                 total, weight_sum = total + weights[row] * count, weight_sum + weights[row]
             if total < _MIN_SCREEN_COUNT * weight_sum:
                 continue
