@@ -101,7 +101,17 @@ def test_throughput_stays_at_capacity_in_a_burst_and_while_the_backlog_drains(cl
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K64: ingest takes the summit's time for votes")
 def test_throughput_stays_at_capacity_in_a_burst_that_also_saturates_the_summit(cluster):
+    for process in cluster.processes.values():
+        process.cpu_costs = CPU_COSTS
+    cluster.measure_throughput(min_backlog_count=8)
+    capacity_per_s = cluster.measure_throughput(min_backlog_count=8)
+    assert cluster.measure_throughput(5 * capacity_per_s) >= 0.9 * capacity_per_s
+
+
+@pytest.mark.slow
+def test_throughput_does_not_decay_in_a_lasting_burst_that_saturates_the_summit(cluster):
     for process in cluster.processes.values():
         process.cpu_costs = CPU_COSTS
     cluster.measure_throughput(min_backlog_count=8)
