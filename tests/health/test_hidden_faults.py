@@ -157,3 +157,5 @@ async def test_image_that_does_not_fit_at_the_summit_waits_for_space(observatory
     await check_reason()
     await expect(observatory.page.locator("[data-site=summit] .badges")).to_contain_text("no space")
     assert "Resolved: Site summit has no space" not in await observatory.read_page("#events")
+    await observatory.restart_nodes(["summit-ledger"])
+    await retry_assertions(check_reason)

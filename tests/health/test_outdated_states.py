@@ -102,7 +102,11 @@ async def test_old_data_is_not_shown_as_live(observatory, monkeypatch, fault):
     else:
         monkeypatch.setattr(AsyncOperatorClient, "list_objects", list_after_fault)
     try:
-        await expect(page.locator("#age")).to_have_text(re.compile(r"not live: its data is [\d.]+\ss old"))
+        await expect(page.locator("#age")).to_have_text(re.compile(r"not live: \w+ data is [\d.]+\ss old"))
+        if fault != "slow server":
+            clock = page.locator("#clock")
+            await expect(clock).not_to_have_text(await clock.inner_text())  # The health is still polled.
+            await expect(page.locator("#age")).to_contain_text("The chart")
     finally:
         has_ended.set()
     await expect(page.locator("#age")).to_be_hidden()

@@ -7,7 +7,7 @@
 **Fix.** An open object remembers its refusal. The shortage lasts until its missing files would fit, and the image's status then still names the refusal. A site without space has the limitation
 "no space", on its card and in `status`. The page lists the newest 200 images of the last 24 hours that were not on time, and counts the rest.
 
-**Not done.** The refusal is in memory. After a restart of the summit's ledger, the image is only partial until the camera retries.
+**Limit.** The refusal is in the catalog of each ledger that saw it. It outlasts a restart, but not the loss of that disk, after which the image is only partial until the camera retries.
 
 **A wrong guess.** The first test with a really full file system failed, because the relay freed its reserve of 4 MiB and stored the small image there. The display was right.
 

@@ -6,4 +6,4 @@
 
 **Fix.** A processing site's ledger compares each relay's IDs with the active pipeline and those of the instruments, and reports an absent one as `pipeline_broken`.
 
-**Test.** `tests/health/test_affected_images.py::test_relay_without_the_active_pipeline_is_named`.
+**Test.** `tests/health/test_affected_images.py::test_relay_without_the_active_pipeline_is_named`. On a running cluster, every display named a relay that had restarted without the plug-in.

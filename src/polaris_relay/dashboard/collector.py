@@ -1,6 +1,7 @@
 """Observes the cluster's health once a second, and adds the rates and history that need several samples."""
 
 import asyncio
+import contextlib
 import time
 from collections import defaultdict, deque
 
@@ -37,16 +38,24 @@ class Collector:
 
     async def get_snapshot(self) -> Snapshot:
         await self._has_snapshot.wait()
-        return replace(self._snapshot, age_s=time.monotonic() - self._data_monotonic)
+        now = time.monotonic()
+        return replace(self._snapshot, age_s=now - self._poll_time, image_age_s=now - self._listing_time)
 
     async def run_polling(self) -> None:
+        async with contextlib.aclosing(self._observer):
+            await self._poll_health()
+
+    async def _poll_health(self) -> None:
         while True:
             start_time = time.monotonic()
-            health = await self._observer.observe_health()
+            health = await self._observer.observe_health(listing_timeout_s=POLL_INTERVAL_S)
             self._record_samples(health, start_time)
             self._events.extendleft(self._event_tracker.record_health(health))
             self._snapshot = self._create_snapshot(health)
-            self._data_monotonic = self._observer.data_monotonic
+            self._poll_time, self._listing_time = (
+                start_time,
+                min(start_time, self._observer.listing_monotonic),
+            )
             self.withdrawn_image_ids = health.withdrawn_image_ids
             self._has_snapshot.set()
             await asyncio.sleep(start_time + POLL_INTERVAL_S - time.monotonic())

@@ -64,7 +64,9 @@ class Snapshot(msgspec.Struct, kw_only=True):
     max_age_s: float
     """Older data is not live. Until then, a poll may only be waiting for a silent node."""
     age_s: float = 0.0
-    """Since the oldest reply in `health` was requested."""
+    """Since the states of the nodes were requested."""
+    image_age_s: float = 0.0
+    """The same for the newest images and the figures that follow from them. It is at least `age_s`."""
     alerts: list[AlertView] = []
     withdrawn_image_ids: list[str] = []
     """Those whose alerts the page may have received."""

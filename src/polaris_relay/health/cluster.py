@@ -80,7 +80,8 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
     now = observation.time
     sites = evaluate_sites(config, observation)
     silent_sites = [name for name, site in sites.items() if site.status is None]
-    images = evaluate_images(config, observation.images, now)
+    # An image is not overdue because the listing that would show its batch is slow.
+    images = evaluate_images(config, observation.images, observation.listing_time or now)
     problems = _merge_problems(config, observation, sites)
     if any(problem.severity is Severity.CRITICAL for problem in problems):
         state = HealthState.CRITICAL

@@ -35,6 +35,8 @@ class Observation(msgspec.Struct, kw_only=True):
     """What each ledger that is not admitted yet waits for."""
     images: list[ObjectSummary] = []
     """Oldest readout first."""
+    listing_time: float | None = None
+    """When the newest of `images` arrived. None stands for `time`."""
 
 
 class SiteState(enum.StrEnum):
@@ -122,7 +124,7 @@ def evaluate_sites(config: ClusterConfig, observation: Observation) -> dict[str,
             role=config.sites[name].role,
             state=state,
             nodes=nodes,
-            backlog=_estimate_backlog(config, name, statuses, observation.images),
+            backlog=_estimate_backlog(config, name, statuses, observation),
             status=status,
             error=None if status else observation.node_errors.get(config.list_ledgers(name)[0]),
             limitation=_find_limitation(config.sites[name].role, list_members(nodes, status), status)
@@ -180,7 +182,7 @@ def _find_limitation(role: SiteRole, members: list[NodeStatus], status: SiteStat
 
 
 def _estimate_backlog(
-    config: ClusterConfig, site: str, statuses: dict[str, SiteStatus], images: list[ObjectSummary]
+    config: ClusterConfig, site: str, statuses: dict[str, SiteStatus], observation: Observation
 ) -> Backlog | None:
     own_status = statuses.get(site)
     if own_status and own_status.is_awaiting_reports:
@@ -197,7 +199,9 @@ def _estimate_backlog(
     image_count += own_status.unavailable_count if own_status else 0
     if not image_count and config.get_site(SiteRole.SOURCE) not in statuses:
         return None  # The summit may have images that are unknown to every site that answers.
-    size_bytes, is_exact = _estimate_backlog_size(site, image_count, images)
+    size_bytes, is_exact = _estimate_backlog_size(site, image_count, observation.images)
+    listing_age_s = observation.time - (observation.listing_time or observation.time)
+    is_exact &= not image_count or listing_age_s < config.settings.link_timeout_s
     return Backlog(image_count, size_bytes, own_status is None, not (own_status and is_exact))
 
 

@@ -28,6 +28,8 @@ class _SiteRecords(msgspec.Struct):
     """When `images` was last listed for the whole of TIMELINESS_RANGE_S, on the monotonic clock."""
     update_time: float = math.inf
     """When the newest of `images` were last requested with success, on the same clock."""
+    reply_time: float = -math.inf
+    """When they arrived, in Unix seconds."""
 
 
 class HealthObserver:
@@ -36,18 +38,31 @@ class HealthObserver:
     def __init__(self, client: AsyncOperatorClient) -> None:
         self._client = client
         self._records: dict[str, _SiteRecords] = {}
-        self.data_monotonic = -math.inf
-        """When the oldest reply behind the last result of `observe_health` was requested."""
+        self._updates: dict[str, asyncio.Task[None]] = {}
 
-    async def observe_health(self) -> ClusterHealth:
-        start_time = time.monotonic()
+    @property
+    def listing_monotonic(self) -> float:
+        """When the newest images were last requested with success, at the site for which that is earliest."""
+        return min((records.update_time for records in self._records.values()), default=math.inf)
+
+    async def aclose(self) -> None:
+        for task in self._updates.values():
+            task.cancel()
+        await asyncio.gather(*self._updates.values(), return_exceptions=True)
+
+    async def observe_health(self, listing_timeout_s: float | None = None) -> ClusterHealth:
+        """A busy ledger postpones listings. After `listing_timeout_s`, its previous images are used."""
         observation = await self.observe_nodes()
         ledgers = select_ledgers(observation.ledger_statuses)
-        await asyncio.gather(
-            *(self._update_records(site, ledger) for site, ledger in ledgers.items()),
-        )
+        for site in ledgers.keys() - self._updates.keys():
+            self._updates[site] = asyncio.create_task(self._update_records(site, ledgers[site]))
+        if ledgers:
+            timeout_s = listing_timeout_s if ledgers.keys() <= self._records.keys() else None
+            await asyncio.wait([self._updates[site] for site in ledgers], timeout=timeout_s)
+        for site in [site for site, task in self._updates.items() if task.done()]:
+            self._updates.pop(site).result()
         self._records = {site: records for site, records in self._records.items() if site in ledgers}
-        self.data_monotonic = min([start_time, *(records.update_time for records in self._records.values())])
+        observation.listing_time = max((item.reply_time for item in self._records.values()), default=None)
         images = {site: list(records.images.values()) for site, records in self._records.items()}
         observation.images = merge_listings(images, list(self._client.config.sites))
         observation.time = time.time()
@@ -105,13 +120,16 @@ class HealthObserver:
             records = self._records.get(site, _SiteRecords())
             newest = await client.list_objects(site, kind, limit=NEWEST_IMAGE_COUNT, ledger=ledger)
             images = {image.object_key: image for image in newest}
-            if now < records.listing_time + _FULL_LISTING_INTERVAL_S:
-                self._records[site] = _SiteRecords(records.images | images, records.listing_time, now)
-            else:
+            if site in self._records:
+                self._records[site] = _SiteRecords(
+                    records.images | images, records.listing_time, now, time.time()
+                )
+            if now >= records.listing_time + _FULL_LISTING_INTERVAL_S:
                 older = await list_site_objects(client, site, kind, time.time() - TIMELINESS_RANGE_S, None)
                 images |= {image.object_key: image for image in older}
-                self._records[site] = _SiteRecords(images, now, now)
+                self._records[site] = _SiteRecords(images, now, now, time.time())
 
 
 async def fetch_health(client: AsyncOperatorClient) -> ClusterHealth:
-    return await HealthObserver(client).observe_health()
+    async with contextlib.aclosing(HealthObserver(client)) as observer:
+        return await observer.observe_health()

@@ -29,8 +29,8 @@ const RENDERERS = {
 };
 
 let snapshot = null;
-/** When the data of `snapshot` was read at the earliest, on the clock of `Date.now`, which runs during sleep. */
-let dataTime = null;
+/** When `snapshot` was requested, on the clock of `Date.now`, which runs during sleep. */
+let snapshotTime = null;
 let faultError = null;
 let focusedAlertId;
 
@@ -44,10 +44,15 @@ function showError(message, isStale) {
 /** It also runs while a request is open, because a slow server or network makes the data older too. */
 function showAge() {
   if (!snapshot) return;
-  const ageSeconds = (Date.now() - dataTime) / 1000;
+  const elapsedSeconds = (Date.now() - snapshotTime) / 1000;
+  const imageAgeSeconds = snapshot.image_age_s + elapsedSeconds;
+  const subject =
+    snapshot.age_s + elapsedSeconds > snapshot.max_age_s
+      ? "This page is not live: its"
+      : "The chart, the latency and the 24-hour figures are not live: their";
   const banner = document.getElementById("age");
-  banner.hidden = ageSeconds <= snapshot.max_age_s;
-  updateContent(banner, !banner.hidden && `This page is not live: its data is ${formatDuration(ageSeconds)} old.`);
+  banner.hidden = imageAgeSeconds <= snapshot.max_age_s;
+  updateContent(banner, !banner.hidden && `${subject} data is ${formatDuration(imageAgeSeconds)} old.`);
 }
 
 async function pollSnapshot() {
@@ -60,7 +65,7 @@ async function pollSnapshot() {
     return;
   }
   snapshot = { ...reply, alerts: keepFocusedAlert(reply) };
-  dataTime = requestTime - 1000 * reply.age_s;
+  snapshotTime = requestTime;
   showAge();
   markWithdrawnAlert(reply.withdrawn_image_ids);
   document.getElementById("missed").hidden = !reply.missed_count;

@@ -33,6 +33,7 @@ MAX_OPEN_OBJECTS = 4096
 """Each of 1,250 cameras may declare its next images while its last one is still being uploaded."""
 _MAX_SUBMISSIONS_PER_OBJECT = 16
 _SUBMISSION_PREFIX = "submission/"
+_REFUSAL_PREFIX = "space-refusal/"
 _MIN_QUERY_INTERVAL_S = 0.5
 _MAX_QUERY_INTERVAL_S = 5.0
 _QUERY_INTERVAL_PER_IDLE_S = 0.125
@@ -175,6 +176,19 @@ class OpenObjects:
         self._recovery_time = -math.inf
         for record in context.catalog.list_state(_SUBMISSION_PREFIX).values():
             self.add_submission(msgspec.msgpack.decode(record, type=Submission), context.start_time)
+        refusals = context.catalog.list_state(_REFUSAL_PREFIX)
+        for key, open_object in self.objects.items():
+            if record := refusals.get(f"{_REFUSAL_PREFIX}{key}"):
+                open_object.was_refused, open_object.declared_bytes = True, int(record)
+
+    def set_refused(self, open_object: OpenObject, was_refused: bool) -> None:
+        """Set `was_refused`. The catalog keeps it, because a camera that has given up causes no other."""
+        state_key, catalog = f"{_REFUSAL_PREFIX}{open_object.key}", self._context.catalog
+        if was_refused and not open_object.was_refused:
+            catalog.put_state(state_key, b"%d" % open_object.declared_bytes)
+        elif open_object.was_refused and not was_refused:
+            catalog.delete_state(state_key)
+        open_object.was_refused = was_refused
 
     def add_submission(self, submission: Submission, progress_time: float) -> OpenObject:
         """Store `submission`. `progress_time` applies if its object is not open yet."""
@@ -259,6 +273,7 @@ class OpenObjects:
 
     def close_object(self, open_object: OpenObject) -> None:
         del self.objects[open_object.key]
+        self.set_refused(open_object, False)
         self._rival_images.pop(open_object.key, None)
         for relay in self._relays if open_object.has_queried else ():
             self._context.outbox.send(relay, ObjectClosed(open_object.storage_key))
@@ -307,7 +322,7 @@ class OpenObjects:
             open_object.refusing_relays.discard(relay)
             if report.lacks_space:
                 open_object.refusing_relays.add(relay)
-                open_object.was_refused = True
+                self.set_refused(open_object, True)
             open_object.files_by_relay[relay], open_object.has_report = set(), True
             self._changed_objects.add(open_object)
         for submission_id, files in report.files_by_submission.items():

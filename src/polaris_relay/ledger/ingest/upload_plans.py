@@ -155,10 +155,10 @@ class UploadPlanner:
                 self._space_grants.request_grant(request, self._list_free_bytes(), now)
             except StorageFullError:
                 if open_object:
-                    open_object.was_refused = True
+                    self._open_objects.set_refused(open_object, True)
                 raise
             if open_object and open_object.was_refused:
-                open_object.was_refused = not self._has_space(key)
+                self._open_objects.set_refused(open_object, not self._has_space(key))
         else:
             is_reserved = open_object is None or open_object.is_known_to_active
             self._space_grants.check_spare_space(
