@@ -136,7 +136,7 @@ export function renderMissedImages({ missed_images, missed_count }) {
   const remainder = missed_count - missed_images.length;
   return [
     missed_images.map(({ image_id, state }) =>
-      createElement("button", { "data-key": image_id, "data-affected-id": image_id }, `${image_id}: ${state}`),
+      createElement("button", { "data-key": image_id, "data-missed-id": image_id }, `${image_id}: ${state}`),
     ),
     remainder > 0 &&
       createElement("p", {}, renderCommands(`${remainder} earlier ones are in \`polaris report --json\`.`)),

@@ -78,7 +78,8 @@ async function pollSnapshot() {
 }
 
 async function handleClick({ target }) {
-  const { faultPath, affectedId, imageId = affectedId, alertId } = target.closest("button")?.dataset ?? {};
+  const dataset = target.closest("button")?.dataset ?? {};
+  const { faultPath, affectedId, missedId, imageId = affectedId ?? missedId, alertId } = dataset;
   if (!target.closest("dialog, [data-alert-id]")) focusedAlertId = undefined;
   if (imageId) showImage(imageId);
   else if (alertId) showAlert(snapshot.alerts.find(({ alert }) => alert.alertId === alertId));
