@@ -178,8 +178,8 @@ class OpenObjects:
             self.add_submission(msgspec.msgpack.decode(record, type=Submission), context.start_time)
         refusals = context.catalog.list_state(_REFUSAL_PREFIX)
         for key, open_object in self.objects.items():
-            if record := refusals.get(f"{_REFUSAL_PREFIX}{key}"):
-                open_object.was_refused, open_object.declared_bytes = True, int(record)
+            if size := refusals.get(f"{_REFUSAL_PREFIX}{key}"):
+                open_object.was_refused, open_object.declared_bytes = True, int(size)
 
     def set_refused(self, open_object: OpenObject, was_refused: bool) -> None:
         """Set `was_refused`. The catalog keeps it, because a camera that has given up causes no other."""
