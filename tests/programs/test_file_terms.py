@@ -7,6 +7,7 @@ from polaris_relay.config.cluster import InstrumentConfig, ProgramConfig
 from polaris_relay.ledger.ingest import declarations
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError
+from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
@@ -80,6 +81,25 @@ def test_later_file_of_a_key_has_its_own_embargo(create_first_exposure, name, he
     cluster.scheduler.advance_clock(10)
     assert list_visible_files(cluster, image) == files | {later}
     assert [len(item.files) for item in consumer.read_arrivals()] == [len(files) + 1]
+
+
+@pytest.mark.parametrize("program", ["survey", "deep"])
+@pytest.mark.parametrize("is_marked", [False, True], ids=["undated calibration", "replaced ID"])
+def test_further_detector_without_alerts_has_its_own_terms(program, is_marked):
+    """K1002. Under the ID that replaces a taken one, the watcher marks every file."""
+    cluster, image = create_image(program="survey", is_archive_only=not is_marked)
+    define_programs(cluster)
+    origins = [
+        {"withheld": WithheldReason.KEY_REUSED, "header_time_s": time_s} if is_marked else {}
+        for time_s in (100.0, 900.0)
+    ]
+    image.wait_until_saved(first := image.deliver_file(NAMES[0], file_count=1, **origins[0]))
+    cluster.scheduler.advance_clock(EMBARGO_S + 1)
+    image.exposure = replace(image.exposure, program=program)
+    image.wait_until_saved(later := image.deliver_file(NAMES[1], **origins[1]))
+    cluster.scheduler.advance_clock(3.0)
+    assert list_visible_files(cluster, image) == {first}
+    assert list_visible_files(cluster, image, MEMBER) == {first, later}
 
 
 def test_released_file_keeps_its_embargo_start(create_first_exposure):

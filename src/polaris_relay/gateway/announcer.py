@@ -33,7 +33,7 @@ from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.socket_messages import STANDBY_INTERVAL_S, Announcement
 from polaris_relay.gateway_api.stream import OVERLOAD_DELAY_S
-from polaris_relay.model.errors import AuthenticationError, LimitExceededError
+from polaris_relay.model.errors import AuthenticationError, LimitExceededError, RetryableError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.security.tokens import TokenClaims
@@ -233,7 +233,7 @@ class Announcer:
     def _send_announcement(self, standby: Standby, image_ids: tuple[str, ...], now: float) -> None:
         try:
             self._check_claims(standby.claims)
-        except AuthenticationError:
+        except (AuthenticationError, RetryableError):
             standby.transport.abort()
         if standby.transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:  # The subscriber does not read.
             standby.transport.abort()

@@ -173,6 +173,7 @@ class BatchReplica:
             has_summit_contact=replicator.has_summit_contact(now),
             is_writable=self._store.is_writable,
             program_epochs=replicator.epoch_terms.get_program_epochs(),
+            withheld_terms=replicator.get_withheld_terms(now),
         )
         return state, fresh_batches
 

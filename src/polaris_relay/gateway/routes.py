@@ -117,10 +117,10 @@ async def _admit_request(
     if waits_for_start and not worker.state.is_ready:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(worker.has_started.wait(), _START_TIMEOUT_S)
-        worker.check_claims(claims)  # The revocations have arrived meanwhile.
     if not worker.state.is_ready:
         raise RetryableError("the gateway is starting")
     await worker.backend.call_method(GatewayBackend.admit_request, claims)
+    worker.check_claims(claims)  # Revocations or withheld terms may have arrived meanwhile.
     worker.scheduler.admit_request(claims)
     query = {name: str(schema["default"]) for name, schema in schemas.items() if "default" in schema}
     for name, value in request.query.items() if checks_query else ():

@@ -121,6 +121,8 @@ class GatewayState(msgspec.Struct, frozen=True):
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
     program_epochs: dict[Exposure, frozenset[int]] = {}
     """By the result of `extract_terms`, the epochs of `known` whose images have a program."""
+    withheld_terms: frozenset[Exposure] = frozenset()
+    """At an edge site, the terms of the committed batches that `known` omits."""
 
     @property
     def is_current(self) -> bool:

@@ -370,6 +370,8 @@ class Subscription:
         if sequence != self._oldest_unfetched:
             self._oldest_unfetched = sequence
             self._fetch_deadline = math.inf if sequence is None else now + _FETCH_TIMEOUT_S
+        if self._worker.find_withheld_program(self._claims):  # `send_batches` is about to raise.
+            return False
         return self._worker.state.is_receiving and now < self._fetch_deadline
 
     def _count_unknown_batches(self) -> int:

@@ -359,6 +359,8 @@ class BatchAdvertisement(Message, frozen=True):
     """With `fresh_ages`: the time from their computation until the message was sent."""
     site_times: dict[str, SiteTime] = msgspec.field(default_factory=dict)
     """By site. Empty unless a program is defined."""
+    withheld_terms: frozenset[Exposure] | None = None
+    """To an edge site, the terms of the epochs that it is not offered. Release 0.7.0 ignores and omits it."""
 
     @property
     def is_heartbeat(self) -> bool:

@@ -10,6 +10,7 @@ from blake3 import blake3
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.publication_messages import (
     BatchAdvertisement,
@@ -36,6 +37,8 @@ class ReplicationPeer(msgspec.Struct):
     latest_epoch: int = -1
     """The epoch that grew last. Supplementary images can have a higher one than the summit's images."""
     unfetched: SequenceSet = EMPTY_SEQUENCES
+    withheld_terms: frozenset[Exposure] = frozenset()
+    """Of the epochs that `sequences` and `unfetched` omit. `evidence_time` does not cover those."""
     evidence_time: float = -math.inf
     """Each batch that was committed before it is in `sequences`, in `unfetched` or in this node's store."""
     partial_evidence_time: float = -math.inf

@@ -11,6 +11,7 @@ import itertools
 import math
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.protocol.network import Outbox
 from polaris_relay.publication.batch_offers import (
     ReplicationPeer,
@@ -23,6 +24,8 @@ from polaris_relay.storage.batch_store import BatchStore
 
 _OVERDUE_MARGIN_S = 0.1
 """Subscribers wait for this, and a needless copy costs only one batch on a link."""
+_WITHHELD_TERMS_LINK_TIMEOUTS = 2.0
+"""How long the `withheld_terms` of a silent peer apply. It exceeds the lifetime of that peer's evidence."""
 
 
 class GatewayReplicator(BatchReplicator):
@@ -35,6 +38,16 @@ class GatewayReplicator(BatchReplicator):
     def has_summit_contact(self, now: float) -> bool:
         """Return whether a live peer reports contact with the summit, which may hold any image."""
         return self._has_contact_through(self._offers.peers, now)
+
+    def get_withheld_terms(self, now: float) -> frozenset[Exposure]:
+        """Return the terms of the batches that a source withholds. Empty except at an edge site."""
+        min_time = now - _WITHHELD_TERMS_LINK_TIMEOUTS * self._config.settings.link_timeout_s
+        return frozenset(
+            terms
+            for name, peer in self._offers.peers.items()
+            for terms in peer.withheld_terms
+            if peer.receive_time > min_time and self._is_batch_source(name)
+        )
 
     def set_serving(self, is_serving: bool) -> None:
         """Set `BatchAdvertisement.is_serving`. The next tick advertises a change."""

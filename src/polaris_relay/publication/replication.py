@@ -3,7 +3,8 @@
 Invariants:
 - Only committed batches enter the store, and a stored batch is never replaced by a different one.
 - A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
-  No node takes batches from an edge site, which learns only of those that its programs may see.
+  No node takes batches from an edge site, which learns only of those that its programs may see, and
+  of the terms of the others.
 - Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
 
 LedgerReplicator and GatewayReplicator select the peers. A node with a steady stream of batches advertises
@@ -24,7 +25,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
-from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.manifest import BatchManifest, Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.site_clocks import SiteClocks
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
@@ -388,6 +389,7 @@ class BatchReplicator(ABC):
         if advertisement.sender_time is not None:
             peer.clock_offset_s = advertisement.sender_time - sent_time
         if peer.fingerprint == advertisement.fingerprint:
+            peer.withheld_terms = advertisement.withheld_terms or frozenset()
             self.evidence.reset_peer(peer, sent_time)
             self._record_evidence(source, peer)
 
@@ -409,14 +411,13 @@ class BatchReplicator(ABC):
             and sequence in sequences
         ]
 
-    def _find_withheld_epochs(self, peer_name: str) -> set[int]:
+    def _find_withheld_epochs(self, peer_name: str) -> dict[Exposure, frozenset[int]]:
         if (site := self._config.nodes[peer_name].site) not in self._config.edge_sites:
-            return set()
+            return {}
         return {
-            epoch
+            terms: epochs
             for terms, epochs in self.epoch_terms.get_program_epochs().items()
             if is_batch_withheld(self._config, site, terms)
-            for epoch in epochs
         }
 
     def _send_advertisement(self, peer_name: str, unfetched: SequenceSet, now: float) -> None:
@@ -426,9 +427,11 @@ class BatchReplicator(ABC):
             self._advertised_sets[self._fingerprint] = self._advertised
         sequences, fingerprint = self._advertised, self._fingerprint
         is_edge = self._offers.site in self._config.edge_sites
+        withheld: dict[Exposure, frozenset[int]] = {}
         if is_edge or not self._offers_batches(peer_name):
             sequences, fingerprint, unfetched = EMPTY_SEQUENCES, b"", EMPTY_SEQUENCES
-        elif epochs := self._find_withheld_epochs(peer_name):
+        elif withheld := self._find_withheld_epochs(peer_name):
+            epochs = frozenset[int]().union(*withheld.values())
             sequences, unfetched = sequences.omit_epochs(epochs), unfetched.omit_epochs(epochs)
             self._advertised_sets[fingerprint := compute_fingerprint(sequences)] = sequences
         peer = self._offers.peers.get(peer_name)
@@ -465,7 +468,11 @@ class BatchReplicator(ABC):
             fresh_ages=fresh_ages,
             age_s=0.0 if fresh_ages else None,
             site_times=self.site_clocks.list_times(now),
+            withheld_terms=frozenset(withheld),
         )
+        if withheld and (peer is None or peer.advertisement.withheld_terms is None):
+            # Release 0.7.0 would take `sequences` as complete for the members of those programs too.
+            advertisement = replace(advertisement, evidence_age_s=math.inf, partial_evidence_age_s=None)
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:
             self._repeat_notices(peer_name, peer, now)

@@ -13,6 +13,7 @@ Invariants:
 import enum
 import math
 import time
+from collections.abc import Iterable
 
 import msgspec
 
@@ -97,6 +98,14 @@ def list_unserved_programs(config: ClusterConfig, site: str, principal: Principa
         for item in exposures
         if not all(is_visible(config, PUBLIC, item, kind) for kind in Resource)
     ]
+
+
+def find_withheld_program(
+    config: ClusterConfig, principal: Principal, withheld_terms: Iterable[Exposure]
+) -> str | None:
+    """Return a program of `withheld_terms` whose alerts `principal` may see, so an edge cannot serve it."""
+    visible = (item for item in withheld_terms if is_visible(config, principal, item, Resource.ALERTS))
+    return min((item.program or "" for item in visible), default=None)
 
 
 def extract_terms(exposure: Exposure) -> Exposure:

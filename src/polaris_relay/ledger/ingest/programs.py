@@ -16,6 +16,7 @@ from polaris_relay.ledger.ingest.keyed_files import classify_entries, get_file_n
 from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
+from polaris_relay.model.file_origin import FileOrigin, is_other_exposure
 from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.programs import UNASSIGNED_PROGRAM
@@ -68,12 +69,17 @@ def assign_program(
     return replace(declaration.exposure, program=program, program_terms=terms)
 
 
+def _has_header_time(origin: FileOrigin | None) -> bool:
+    return origin is not None and origin.header_time_s is not None
+
+
 def assign_file_terms(
     submission: Submission, labels: Iterable[str], declared: Exposure, *, is_sealed: bool
 ) -> None:
     """Give the terms of `declared` to those of the new `labels` that may be of a later exposure.
 
-    Those are the versions, the files that reuse the key, and the sidecars that follow those or a manifest.
+    Those are the versions and the files that reuse the key. Sidecars and undated files without alerts count
+    if they follow those or a manifest, or have another program.
     """
     key, assignments = submission.object_key, submission.assignments
     entries = classify_entries(
@@ -84,16 +90,25 @@ def assign_file_terms(
     has_first_exposure = not all(map(is_marked_reused, science.values()))
     first_labels = {assignments[label].detector: label for label in reversed(science)}
     exposure = copy_program(submission.exposure, declared)
+    first_origin = next((entry.origin for entry in science.values()), None)
     for label in labels:
+        may_be_later = (
+            is_sealed or bool(submission.file_exposures) or declared.program != submission.exposure.program
+        )
         if (entry := science.get(label)) is None:
-            has_own_terms = (
-                is_sealed
-                or bool(submission.file_exposures)
-                or declared.program != submission.exposure.program
-            )
+            has_own_terms = may_be_later
         else:
-            is_version = first_labels[assignments[label].detector] != label and entry.detector is None
-            has_own_terms = is_version or (has_first_exposure and is_marked_reused(entry))
+            has_alerts = entry.detector is not None and submission.exposure.is_science
+            is_dated = _has_header_time(entry.origin) and _has_header_time(first_origin)
+            has_own_terms = (
+                (first_labels[assignments[label].detector] != label and entry.detector is None)
+                or (has_first_exposure and is_marked_reused(entry))
+                or (
+                    is_other_exposure(entry.origin, first_origin)
+                    if is_dated
+                    else may_be_later and not has_alerts
+                )
+            )
         if has_own_terms:
             submission.file_exposures[label] = exposure
 
