@@ -12,7 +12,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
 from polaris_relay.node.object_access import restrict_status
-from polaris_relay.security.access import PUBLIC, Principal
+from polaris_relay.security.access import PUBLIC, UNRESTRICTED, Principal
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from tests.programs.test_declarations import create_client
 from tests.simulation.test_arrivals import Consumer
@@ -167,6 +167,34 @@ def test_first_manifest_omits_a_file_of_another_program():
     cluster.scheduler.advance_clock(3.0)
     assert list_visible_files(cluster, image) == files
     assert list_visible_files(cluster, image, MEMBER) == files | {reused}
+
+
+def test_stale_private_frame_does_not_make_a_public_image_private():
+    """K972. The stale frame is the first file of the public image."""
+    cluster, private = create_image(program="deep")
+    define_programs(cluster)
+    pixels = {"data_digest": bytes(range(32))}
+    private.wait_until_saved(private.deliver_file(NAMES[0], **pixels))
+    image = KeyedImage(cluster)
+    image.key = ObjectKey(ObjectKind.IMAGE, "public")
+    stale = image.deliver_file(NAMES[0], **pixels)
+    files = {image.deliver_file(name) for name in NAMES[1:]}
+    image.wait_until_saved(stale, *files)
+    cluster.scheduler.advance_clock(3.0)
+    assert list_visible_files(cluster, image) == files
+    assert list_visible_files(cluster, image, UNRESTRICTED) == files | {stale}
+
+
+def test_version_that_is_sealed_first_does_not_make_a_private_image_public():
+    """K1020. The first manifest has the terms of the whole image."""
+    cluster, image = create_image(program="deep")
+    define_programs(cluster)
+    original = image.deliver_file(NAMES[0], is_uploaded=False)
+    image.exposure = replace(image.exposure, program="survey")
+    image.wait_until_saved(image.deliver_file(NAMES[0]))
+    image.wait_until_saved(image.deliver_file(NAMES[0], file=original))
+    cluster.scheduler.advance_clock(EMBARGO_S + 5)
+    assert get_visible_status(cluster, image, PUBLIC) is None
 
 
 def test_image_without_an_instrument_is_refused_by_name():

@@ -5,15 +5,19 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import ProgramConfig
+from polaris_relay.config.cluster import ProgramConfig, Settings
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.programs import ProgramTerms
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.publication.gateway_replication import GatewayReplicator
+from polaris_relay.publication.ledger_replication import LedgerReplicator
 from polaris_relay.security.access import PUBLIC, UNRESTRICTED, Principal, find_withheld_program
+from polaris_relay.security.tokens import issue_token
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.gateway_harness import GatewayHarness
+from tests.gateway.session import GatewaySession
 from tests.publication.samples import create_batch
 
 SOURCE, EDGE = "main-gateway-0", "asia-gateway-0"
@@ -86,3 +90,22 @@ def test_withheld_terms_of_a_silent_source_outlast_its_evidence(config, exchange
 def test_edge_of_release_0_7_gets_no_evidence_while_a_batch_is_withheld(exchange_advertisements):
     edge, advertisement = exchange_advertisements(withheld_terms=None)
     assert not edge.committed_sequences and advertisement.evidence_age_s == math.inf
+
+
+async def test_withheld_terms_end_the_streams_and_requests_of_members(tmp_path, monkeypatch):
+    """The mock ledger treats the gateway as one of an edge site."""
+    withheld = {}
+    monkeypatch.setattr(LedgerReplicator, "_find_withheld_epochs", lambda self, peer_name: withheld)
+    async with (
+        GatewayHarness(tmp_path, 1, 1, Settings(link_timeout_s=1.0)) as harness,
+        GatewaySession(harness) as gateway,
+    ):
+        token = issue_token(harness.config, "member", requests_per_s=1000, programs=MEMBER.programs)
+        async with gateway.open_stream(token=token) as reader:
+            withheld[PRIVATE] = frozenset([9])
+            failure = await reader.read_until("error", status=503)
+        assert "program 'deep'" in failure["error"]
+        assert (await gateway.fetch_json("/v1/alerts", token=token))[0] == 503
+        await gateway.wait_for_status(200, "/v1/alerts")
+        withheld.clear()
+        await gateway.wait_for_status(200, "/v1/alerts", token=token)

@@ -1,6 +1,7 @@
 """A change of `--instrument` or `--program` puts no private bytes into an image that others can read."""
 
 import re
+import shutil
 
 import numpy as np
 import pytest
@@ -73,6 +74,20 @@ async def test_compressed_file_with_another_id_stays_private(
     await submit_files(observatory, {"101.fits.fz": version})
     assert find_programs(observatory, version) == {"unassigned"}
     assert observatory.list_withheld_files() == {blake3(version).digest(): "repeated_pixels"}
+
+
+@pytest.mark.parametrize("is_tiled", [False, True])
+@pytest.mark.parametrize("later_options", [{}, {"program": "survey"}, {"archive_only": True}], ids=str)
+async def test_science_file_stays_private_without_the_journal(observatory, later_options, is_tiled):
+    """K972"""
+    await observatory.start_watcher(instrument="south")
+    await submit_files(observatory, PRIVATE_CONTENTS["sidecar"])
+    await observatory.kill_watcher()
+    shutil.rmtree(observatory.journal_path.parent)
+    await observatory.start_watcher(instrument="north", **later_options)
+    content = encode_fits(draw_pixels(1), CARDS, is_tiled=is_tiled)
+    await submit_files(observatory, {"done/101.fits": content, "done/101.json": b"secret"})
+    assert {"unassigned"} <= find_programs(observatory, content, b"secret") <= PRIVATE_PROGRAMS
 
 
 @pytest.mark.parametrize("programs", [("survey", "deep"), ("deep", "survey")])

@@ -3,6 +3,7 @@
 import shutil
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import InstrumentConfig
@@ -13,7 +14,7 @@ from tests.ledger.test_keyed_pairing import assign_in_order, create_reference
 from tests.ledger.test_pairing import SLOT_KEYWORDS, declare_slots, list_slot_pairs, seal_files
 from tests.watcher.generated_camera import draw_pixels, encode_fits
 from tests.watcher.test_changed_identity import add_reference, decode_tiles, encode_tiles, submit_files
-from tests.watcher.test_changed_options import PRIVATE_PROGRAMS, find_programs
+from tests.watcher.test_changed_options import PRIVATE_CONTENTS, PRIVATE_PROGRAMS, find_programs
 from tests.watcher.test_watcher import list_published_ids
 
 
@@ -47,14 +48,15 @@ async def test_exposures_with_one_equal_row_are_both_published(observatory, equa
     assert await submit_two_keys(observatory, *contents) == ["1", "2"]
 
 
-@parametrize_trigger("has_journal", True, False, "K972: only the journal has the first program")
-async def test_private_file_stays_private_under_another_instrument(observatory, has_journal):
+@pytest.mark.parametrize("kind", ["calibration", "unkeyed", "attachment"])
+@parametrize_trigger("has_journal", True, False, "K972: the summit indexes only the pixels of science files")
+async def test_private_file_stays_private_under_another_instrument(observatory, kind, has_journal):
     await add_reference(observatory)
     observatory.cluster.config.instruments["south"] = InstrumentConfig(program="deep")
-    content = encode_fits(draw_pixels(1), {"OBSID": "1"})
+    ((name, content),) = PRIVATE_CONTENTS[kind].items()
     for instrument in ("south", "north"):
         await observatory.start_watcher(instrument=instrument)
-        await submit_files(observatory, {f"{instrument}.fits": content})
+        await submit_files(observatory, {f"{instrument}/{name}": content})
         await observatory.kill_watcher()
         if not has_journal:
             shutil.rmtree(observatory.journal_path.parent)

@@ -203,7 +203,9 @@ class GatewayBackend:
     async def verify_unreadable_batches(self) -> None:
         """Start the query process if need be, and quarantine the corrupt batches that it has found."""
         async with send_query(self.queries.get_address(), "take_unreadable_batches") as reply:
-            sequences: SequenceSet = pickle.loads(await reply.read())
+            sequences, index_corruption = pickle.loads(await reply.read())
+        if index_corruption is not None:
+            await self.replica.query_store(partial(FileBatchStore.discard_index, reason=index_corruption))
         for sequence in sequences:
             await self.replica.query_store(partial(FileBatchStore.verify_batch, sequence=sequence))
 

@@ -56,7 +56,7 @@ from polaris_relay.search.results import ResultSet
 from polaris_relay.search.scan import AlertScanner
 from polaris_relay.search.sources import MAX_OPEN_FILES, SourceReader
 from polaris_relay.security.tokens import TokenClaims
-from polaris_relay.storage.readers import BatchReader
+from polaris_relay.storage.readers import BatchReader, take_index_corruption
 
 logger = logging.getLogger(__name__)
 
@@ -205,7 +205,8 @@ class QueryService:
         return web.Response()
 
     async def take_unreadable_batches(self, request: web.Request) -> web.Response:
-        return web.Response(body=pickle.dumps(self._index.take_unreadable()))
+        findings = self._index.take_unreadable(), take_index_corruption(self._directory)
+        return web.Response(body=pickle.dumps(findings))
 
     @contextlib.asynccontextmanager
     async def _acquire_account(self, claims: TokenClaims) -> AsyncIterator[Account]:

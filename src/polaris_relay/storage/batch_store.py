@@ -16,7 +16,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -287,6 +287,10 @@ class FileBatchStore(BatchStore):
 
     def find_header(self, image_id: str) -> BatchHeader | None:
         return entry.header if (entry := self._find_entry(image_id)) else None
+
+    def discard_index(self, reason: str) -> NoReturn:
+        """Raise DatabaseLostError for a corrupt row that another process has read, which caches may hide."""
+        raise self._database.discard(reason)
 
     def get_location(self, sequence: SequenceNumber) -> SegmentLocation | None:
         """Return None unless the batch was written to a segment."""

@@ -20,6 +20,13 @@ from polaris_relay.storage.database import Database
 
 _BUSY_TIMEOUT_S = 0.2
 _MIN_WAL_INDEX_BYTES = 32 * 1024
+_corruption_by_directory: dict[Path, str] = {}
+"""For all BatchReaders of this process, each of which lives for one query."""
+
+
+def take_index_corruption(directory: Path) -> str | None:
+    """Return the error of a corrupt row that a BatchReader has read since the last call, for the owner."""
+    return _corruption_by_directory.pop(directory, None)
 
 
 def _get_file_size(path: str) -> int:
@@ -86,6 +93,14 @@ class BatchReader(FileBatchStore):
 
     def _find_entry(self, image_id: str) -> _Entry | None:
         return next(iter(self._read_entries("batches", "image_id = ?", image_id)), None)
+
+    def _read_entries(self, table: str, clause: str, *parameters: object) -> list[_Entry]:
+        try:
+            return super()._read_entries(table, clause, *parameters)
+        except RetryableError as error:
+            if isinstance(error.__cause__, CorruptDataError):
+                _corruption_by_directory[self._directory] = str(error.__cause__)
+            raise
 
     def list_supplement_sequences(self) -> list[SequenceNumber]:
         """Return the batches whose ID may be that of a supplementary image. It scans the whole table."""

@@ -22,6 +22,7 @@ from polaris_relay.ledger.ingest.programs import (
     check_instrument_program,
     check_program,
     copy_program,
+    restrict_repeated_files,
 )
 from polaris_relay.ledger.ingest.published_files import withhold_declared_files
 from polaris_relay.ledger.ingest.readiness import Readiness
@@ -364,6 +365,9 @@ class DeclarationResolver:
             if submission.is_keyed and declared.program:
                 labels = [label for label in submission.assignments if label not in earlier]
                 assign_file_terms(submission, labels, declared, is_sealed=contents.is_sealed)
+            if submission.is_keyed:
+                files = [file for file in declaration.files if submission.get_label(file) not in earlier]
+                restrict_repeated_files(self._context, submission, files, declared, now)
             if is_new and submission.file_count <= 1:
                 self._spreader.spread_file(submission, now)
         if is_open and submission.is_keyed:

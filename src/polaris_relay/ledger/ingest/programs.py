@@ -4,6 +4,7 @@ Invariants:
 - No later declaration changes or removes the program of a file.
 - A file has the terms of its image only if it is known to be of that exposure. In a keyed image, any other
   file gets terms from its own declaration, and is sealed in a manifest that has those.
+- A watched file with the restricted pixels of another program's image is `unassigned`.
 """
 
 from collections.abc import Iterable
@@ -13,14 +14,15 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.ingest.keyed_files import classify_entries, get_file_name
+from polaris_relay.ledger.ingest.published_files import find_first_image_id
 from polaris_relay.ledger.ingest.submission import Submission
-from polaris_relay.model.api import Declaration
+from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
 from polaris_relay.model.file_origin import FileOrigin, is_other_exposure
-from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.programs import UNASSIGNED_PROGRAM
-from polaris_relay.security.access import extract_terms
+from polaris_relay.security.access import PUBLIC, Resource, extract_terms, is_visible
 from polaris_relay.security.file_terms import create_terms, get_start_time, is_marked_reused
 
 _UNKNOWN_DIGEST = bytes(32)
@@ -113,14 +115,71 @@ def assign_file_terms(
             submission.file_exposures[label] = exposure
 
 
-def select_sealed_labels(submission: Submission, labels: list[str]) -> tuple[list[str], Exposure | None]:
+def _create_unassigned_exposure(config: ClusterConfig, exposure: Exposure, start_time: float) -> Exposure:
+    terms = create_terms(config, UNASSIGNED_PROGRAM, start_time)
+    return replace(exposure, program=UNASSIGNED_PROGRAM, program_terms=terms)
+
+
+def _repeats_restricted_pixels(
+    context: LedgerContext, image_id: str, file: DeclaredFile, declared: Exposure, now: float
+) -> bool:
+    """Nearly constant pixels have no sample, and disclose nothing unless the key is equal too."""
+    origin, catalog = file.origin, context.catalog
+    # A science file that is not withheld has passed this look-up in `withhold_declared_files`.
+    if origin is None or not file.is_image or (declared.is_science and not origin.withheld):
+        return False
+    if (first_id := find_first_image_id(catalog, image_id, declared, file.digest or b"", origin)) == image_id:
+        return False
+    sequences = catalog.list_sequences(ObjectKey(ObjectKind.IMAGE, first_id))
+    confirmed_time = context.site_clocks.get_confirmed_time(now)
+    return any(
+        first.program != declared.program
+        and (bool(origin.sample) or first.key in (None, declared.key))
+        and not is_visible(context.config, PUBLIC, first, Resource.PIXELS, confirmed_time)
+        for first in (item.exposure for item in map(catalog.get_manifest, sequences) if item)
+    )
+
+
+def restrict_repeated_files(
+    context: LedgerContext,
+    submission: Submission,
+    files: list[DeclaredFile],
+    declared: Exposure,
+    now: float,
+) -> None:
+    """Make those of the new `files` `unassigned` that repeat restricted pixels. They may need both programs.
+
+    So are the sidecars of an image that has no other FITS file.
+    """
+    if declared.program == UNASSIGNED_PROGRAM:
+        return
+    exposures, image_id = submission.file_exposures, submission.object_key.object_id
+    for file in files:
+        if _repeats_restricted_pixels(context, image_id, file, declared, now):
+            start_time = context.site_clocks.get_start_time(context.get_wall_time(), now)
+            exposure = _create_unassigned_exposure(context.config, submission.exposure, start_time)
+            exposures[submission.get_label(file)] = exposure
+    if not exposures:
+        return
+    science = [exposures.get(label) for label, item in submission.assignments.items() if item.detector]
+    if science and science[0] and all(item and item.program == UNASSIGNED_PROGRAM for item in science):
+        exposures.update(dict.fromkeys(map(submission.get_label, files), science[0]))
+
+
+def select_sealed_labels(
+    config: ClusterConfig, submission: Submission, labels: list[str], *, is_sealed: bool
+) -> tuple[list[str], Exposure | None]:
     """Return those of `labels` that the next manifest lists, and its exposure if that is not the image's."""
     exposures = submission.file_exposures
     if (shared := [label for label in labels if label not in exposures]) or not labels:
         return shared, None
     terms = extract_terms(exposures[labels[0]])
     labels = [label for label in labels if extract_terms(exposures[label]) == terms]
-    return labels, max((exposures[label] for label in labels), key=get_start_time)
+    exposure = max((exposures[label] for label in labels), key=get_start_time)
+    if not is_sealed and submission.exposure.program not in (None, exposure.program):
+        # The first manifest has the terms of the whole image, and cannot state both programs.
+        exposure = _create_unassigned_exposure(config, exposure, get_start_time(exposure))
+    return labels, exposure
 
 
 def copy_program(exposure: Exposure, source: Exposure) -> Exposure:

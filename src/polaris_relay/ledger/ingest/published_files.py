@@ -63,19 +63,20 @@ def _has_unkeyed_image(catalog: Catalog, origins: Iterable[FileOrigin], exposure
     )
 
 
-def _has_repeated_pixels(
+def find_first_image_id(
     catalog: Catalog, image_id: str, exposure: Exposure, file_digest: bytes, origin: FileOrigin
-) -> bool:
-    digests = filter(None, (origin.data_digest, file_digest, origin.content_digest))
-    if any(catalog.find_digest_image(digest) not in (None, image_id) for digest in digests):
-        return True
+) -> str:
+    """Return the ID of another image with the file's bytes or pixels, or else `image_id`."""
+    for digest in filter(None, (origin.data_digest, file_digest, origin.content_digest)):
+        if (first_id := catalog.find_digest_image(digest)) and first_id != image_id:
+            return first_id
     if (sample := decode_sample(origin.sample)) is None:
-        return False
+        return image_id
     # No file appears before its exposure. That bounds the search, unless the header's date is in the future.
     end_time, since = _compute_end_time(origin), None
     if end_time is not None and end_time < exposure.readout_time + SECONDS_PER_DAY:
         since = end_time - SECONDS_PER_DAY
-    return catalog.find_sample_image(sample, image_id, exposure.instrument, since) != image_id
+    return catalog.find_sample_image(sample, image_id, exposure.instrument, since)
 
 
 def _find_reasons(
@@ -93,7 +94,7 @@ def _find_reasons(
     return {
         digest: WithheldReason.REPEATED_PIXELS
         for digest, origin in unmarked.items()
-        if _has_repeated_pixels(catalog, image_id, exposure, digest, origin)
+        if find_first_image_id(catalog, image_id, exposure, digest, origin) != image_id
     }
 
 

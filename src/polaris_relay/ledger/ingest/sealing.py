@@ -244,7 +244,10 @@ class Sealer:
         key, contents = open_object.key, open_object.contents
         unsealed = submission.files.keys() - contents.entries.keys()
         labels, own_exposure = select_sealed_labels(
-            submission, [label for label in submission.assignments if label in unsealed]
+            self._context.config,
+            submission,
+            [label for label in submission.assignments if label in unsealed],
+            is_sealed=contents.is_sealed,
         )
         # A manifest has each name once. A further version of a name follows in the next one.
         versions = select_versions({label: submission.assignments[label] for label in labels})
