@@ -3,18 +3,20 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import InstrumentConfig, ProgramConfig
+from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig, ProgramConfig
 from polaris_relay.ledger.ingest import declarations
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, ReferenceSelection
 from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
-from polaris_relay.node.object_access import restrict_status
+from polaris_relay.node.object_access import check_pixels, restrict_status
 from polaris_relay.security.access import PUBLIC, UNRESTRICTED, Principal
+from polaris_relay.security.file_terms import list_image_exposures
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from tests.programs.test_declarations import create_client
+from tests.publication.samples import create_batch
 from tests.simulation.test_arrivals import Consumer
 from tests.simulation.test_keyed_images import KeyedImage, create_image
 from tests.simulation.test_rival_sidecar import NAMES, empty_isolated_summit, wait_for_batch
@@ -317,3 +319,31 @@ def test_status_does_not_name_a_private_rival():
         True,
     )
     assert (public.rival_ids, public.rival_files, public.has_other_exposures) == ([], [], False)
+
+
+@pytest.mark.parametrize(
+    ("image_labels", "reference_instrument", "private_alerts", "selection", "is_public"),
+    [
+        ({}, "north", True, ReferenceSelection.NEWEST, False),
+        ({}, "north", True, ReferenceSelection.NAMED, True),
+        ({}, "north", False, ReferenceSelection.NEWEST, True),
+        ({}, None, True, ReferenceSelection.NEWEST, True),
+        ({"instrument": "south"}, "north", True, ReferenceSelection.NEWEST, True),
+    ],
+)
+def test_files_of_release_0_7_get_the_program_of_the_instrument_of_their_reference(
+    image_labels, reference_instrument, private_alerts, selection, is_public
+):
+    """K921. Only that release has committed the manifest of the first case."""
+    config = ClusterConfig({}, {}, {}, programs={"deep": ProgramConfig(private_alerts=private_alerts)})
+    terms = config.programs["deep"].create_terms(1.0)
+    reference = Exposure(1.0, instrument=reference_instrument, program="deep", program_terms=terms)
+    manifest = replace(
+        create_batch().manifest,
+        exposure=Exposure(2.0, **image_labels),
+        reference_selection=selection,
+        reference_exposure=reference,
+    )
+    exposures = list_image_exposures([manifest])
+    assert check_pixels(config, PUBLIC, exposures, 3.0) == is_public
+    assert check_pixels(config, MEMBER, exposures, 3.0)

@@ -33,4 +33,8 @@ instrument's alerts were public (K773). A public camera inherited the program of
 **Open (K921).** An image that 0.7.0 stored without an instrument stays public, although its FITS headers may name a private one. Ledgers have no headers, and its alerts are already published.
 Hiding every image without an instrument would also hide all that 0.6.0 stored.
 
+Its files are now protected where the committed manifest shows the instrument: 0.7.0 selected the reference of the only instrument of the field, and that reference has private alerts.
+No later release selects such a reference, so no new image matches. The cost is that an image of 0.7.0 which really had no instrument, and got such a reference, loses its public files too.
+The same rule for a program with only an embargo was rejected, because new images with `--instrument ''` get those references. The alerts stay public: their visibility is a property of their epoch, which cursors have passed.
+
 **Tests.** `tests/programs/test_file_terms.py`, and `test_attachment_has_the_instrument_of_its_header` in `tests/programs/test_access.py`.

@@ -25,7 +25,11 @@ A scan of 189 small files and 189 sidecars took 0.21 to 0.22 s of CPU time, and 
 
 **On real processes.** A reader without programs downloaded all 7 moved files of a private instrument from release 0.7.0, and none after the fix.
 
-**K972 (open).** Without the journal, or with another one, the files are archived as the options state. Images that 0.7.0 saved are protected only if their instrument's table has the program, and its attachments and sidecars not at all.
-The summit knows repeated pixels, but the strictest terms of an ID apply to all its files, so one stale frame would make a public image private. That was not built.
+**K972 (fixed for science files).** Without the journal, or with another one, the files were archived as the options state. The summit now makes a file `unassigned` if it repeats the
+restricted pixels of another program's image (`restrict_repeated_files`). Those are terms of that file, so a stale frame leaves the other detectors of a public image public. If the image has no other FITS file,
+its sidecars are `unassigned` too, and so is the whole ID. On a real cluster, a reader without programs got none of the moved science files after the journal was deleted.
 
-**Tests.** `tests/watcher/test_changed_options.py`, and the expected failure in `tests/watcher/test_open_identities.py`.
+**Still open.** The catalog indexes only the pixels of science images. Calibration frames, unkeyed files and attachments still need the journal, and those that 0.7.0 saved are not in it.
+Indexing them needs a second table and a migration, because the present one decides which files are withheld. Equal bytes also prove little for a log or a sidecar, which may be constant.
+
+**Tests.** `tests/watcher/test_changed_options.py`, `tests/programs/test_file_terms.py`, and the expected failures in `tests/watcher/test_open_identities.py`.

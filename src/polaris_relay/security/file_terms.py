@@ -6,14 +6,21 @@ Invariants:
   (`ledger.ingest.programs`). They restrict only that manifest's files.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import Exposure, FileEntry, LateFilesManifest, Manifest
+from polaris_relay.model.manifest import (
+    Exposure,
+    FileEntry,
+    ImageManifest,
+    LateFilesManifest,
+    Manifest,
+    ReferenceSelection,
+)
 from polaris_relay.model.programs import ProgramTerms
 
 
@@ -44,11 +51,31 @@ def is_marked_reused(entry: FileEntry) -> bool:
     return entry.origin is not None and entry.origin.withheld is WithheldReason.KEY_REUSED
 
 
-def list_image_exposures(manifests: Iterable[Manifest]) -> set[Exposure]:
+def _derive_instrument_exposure(manifest: Manifest) -> Exposure | None:
+    """Release 0.7.0 stored an image that states no instrument as public, and gave it that of a reference.
+
+    Later releases select no reference with private alerts for such an image, so none of their images matches.
+    """
+    image = manifest.exposure
+    if image.program or image.instrument is not None or not isinstance(manifest, ImageManifest):
+        return None
+    reference = manifest.reference_exposure
+    if (
+        not (reference and reference.instrument)
+        or manifest.reference_selection is not ReferenceSelection.NEWEST
+    ):
+        return None
+    if not (reference.program_terms and reference.program_terms.private_alerts):
+        return None
+    exposure = replace(image, program=reference.program, program_terms=reference.program_terms)
+    return delay_embargo(exposure, image.readout_time)
+
+
+def list_image_exposures(manifests: Sequence[Manifest]) -> set[Exposure]:
     """Return the exposures that restrict every file of `manifests`. A repetition may lack the program."""
     return {
         item.exposure for item in manifests if not (isinstance(item, LateFilesManifest) and item.exposure.key)
-    }
+    } | set(filter(None, map(_derive_instrument_exposure, manifests)))
 
 
 def map_file_exposures(config: ClusterConfig, manifests: Sequence[Manifest]) -> dict[FileKey, set[Exposure]]:
