@@ -7,6 +7,7 @@ import pytest
 
 from polaris_relay.model.errors import InvariantError, RetryableError
 from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.node import relay_driver
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileRequest, ProcessRequest, Urgency
 from polaris_relay.protocol.gateway_messages import CutoutRequest
@@ -19,7 +20,7 @@ from tests.storage.samples import SampleFile
 
 def start_driver(monkeypatch, store):
     """Return the message handler of a base relay, and its tasks."""
-    store.take_unlisted_files.return_value = {}
+    store.take_unlisted_files.return_value, store.manifests = {}, EMPTY_SEQUENCES
     mesh_class, tasks = Mock(**{"return_value.get_counters.return_value": {}}), TaskSet()
     monkeypatch.setattr(relay_driver, "Mesh", mesh_class)
     monkeypatch.setattr(relay_driver, "RevocationSet", Mock())
