@@ -1,6 +1,5 @@
 """Relates detections to the stored reference: their positions in it, the flux scale and the searched area."""
 
-import contextlib
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -11,8 +10,8 @@ from polaris_relay.plugin.interface import Detections, Image
 from polaris_subtraction.difference import subtract_images
 from polaris_subtraction.matching import Match
 from polaris_subtraction.photometry import measure_constant_stars, measure_total_scale
-from polaris_subtraction.refinement import refine_difference
-from polaris_subtraction.registration import align_by_headers, register_and_match
+from polaris_subtraction.refinement import refine_difference, subtract_residuals
+from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.sensitivity import add_searched_area
@@ -68,6 +67,7 @@ def _measure_pair(science: Image, reference: Image, match: Match, detections: De
     difference, shape = subtract_images(science, reference, match), science.pixels.shape
     shapes = measure_constant_stars(difference, match)
     refinement = refine_difference(difference, StarGrid(difference, match), match.is_measured)
+    subtract_residuals(difference, refinement)  # The sky levels differ, and would read as a cloud.
     detections = add_searched_area(detections, difference, match, shape)
     if not match.is_measured:
         return detections
@@ -85,9 +85,6 @@ def measure_relation(science: Image, reference: Image, detections: Detections) -
         registered, match = register_and_match(science, reference)
         return Relation(_measure_pair(science, registered, match, detections), match)
     except InvalidInputError as error:
-        detections = replace(detections, warning=str(error))
-    with contextlib.suppress(InvalidInputError):  # Only the science image's own undefined pixels are known.
-        copy, match = align_by_headers(science, replace(science, pixels=science.pixels.copy()))
-        return Relation(_measure_pair(science, copy, match, detections), None)
-    height, width = science.pixels.shape
-    return Relation(replace(detections, unsearched_boxes=[(-0.5, -0.5, width - 0.5, height - 0.5)]), None)
+        height, width = science.pixels.shape
+        whole_image = [(-0.5, -0.5, width - 0.5, height - 0.5)]
+        return Relation(replace(detections, warning=str(error), unsearched_boxes=whole_image), None)

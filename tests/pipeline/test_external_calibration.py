@@ -7,6 +7,7 @@ import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 
+from polaris_relay.pipeline.relation import unite_masks
 from tests.pipeline.frames import (
     SIDE,
     TANGENT_WCS,
@@ -101,3 +102,29 @@ def test_example_measures_isolated_and_blended_sources(tmp_path, sigma):
     assert len(get_detections(reply)) == len(changes)
     for change in changes:
         assert_true_values(reply, *change, 0.5, 0.1)
+
+
+def find_footprint(directory, science):
+    pair = write_pair(directory, science, observe_sources(create_stars(1), 3, sky=1000), fits.Header(CARDS))
+    (footprint,) = run_table(pair, create_script_table(f"printf '{HEADER}' > \"$1\"")).result.footprints
+    return footprint
+
+
+@pytest.mark.parametrize("sky", [100, 400, 3000])
+def test_only_a_cloud_and_not_the_sky_level_limits_the_searched_area(tmp_path, sky):
+    stars = create_stars(1)
+    assert not find_footprint(tmp_path, observe_sources(stars, 2, sky=sky)).unsearched_areas
+    stars[stars[:, 0] < SIDE / 3, 2] *= 0.2
+    (directory := tmp_path / "cloud").mkdir()
+    assert find_footprint(directory, observe_sources(stars, 2, sky=sky)).unsearched_areas
+
+
+def test_image_without_the_stars_of_its_reference_is_not_searched(tmp_path):
+    footprint = find_footprint(tmp_path, observe_sources([], 2))
+    assert footprint.unsearched_areas == (footprint.corners,)
+
+
+def test_masks_of_the_pipeline_and_of_the_relay_are_united():
+    stated, measured = np.zeros((2, 2), bool), np.zeros((4, 3), bool)
+    stated[0, 0] = measured[3, 2] = True
+    assert unite_masks(stated, measured).tolist() == [[1, 1, 0], [1, 1, 0], [0, 0, 0], [0, 0, 1]]

@@ -199,3 +199,35 @@ async def test_preallocated_file_that_lacks_announced_extensions_is_withheld(obs
     observatory.notices.clear()
     await submit_files(observatory, {"a.fits": content})
     assert list_published_digests(observatory) == list_digests(content)
+
+
+def create_padded_frame():
+    pixels = np.random.default_rng(1).normal(1000, 10, (128, 128)).astype(np.float32)
+    content = encode_fits(pixels, CARDS)
+    pixels[-20:] = 0
+    return encode_fits(pixels, CARDS), content
+
+
+async def test_frame_whose_last_rows_are_padding_gets_its_alerts(observatory):
+    """K1050"""
+    await add_reference(observatory)
+    await observatory.start_watcher()
+    write_file(observatory.directory / "a.fits", padded := create_padded_frame()[0])
+    await observatory.advance_until(lambda: observatory.notices, timeout_s=150)
+    await observatory.advance_clock(6)
+    assert list_published_digests(observatory) == list_digests(padded)
+
+
+@parametrize_trigger(
+    "pause_s", 5, 30, "K380: a pause in the second half of a preallocated file looks like padding"
+)
+async def test_finished_file_gets_the_slot_after_a_pause_in_its_last_rows(observatory, pause_s):
+    await add_reference(observatory)
+    await observatory.start_watcher()
+    unfinished, content = create_padded_frame()
+    path = write_file(observatory.directory / "a.fits", unfinished)
+    await observatory.advance_clock(pause_s)
+    observatory.notices.clear()
+    await wait_for_notices(observatory, write_file(path, content))
+    await observatory.advance_clock(6)
+    assert list_published_digests(observatory) == list_digests(content)

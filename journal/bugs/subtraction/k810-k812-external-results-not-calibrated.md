@@ -21,6 +21,9 @@ omitted, fields that describe a registered reference are converted to the stored
 
 Keeping every blend in the example gave a false alert beside a bright star when the seeing changed, which an existing test caught. Its threshold now includes a fifth of the neighbors' flux.
 
+**Faults of the first fix,** found by an independent tester. K1053: the cloud map read the difference before the sky levels were matched, so a darker sky invented clouds and a brighter one hid them;
+every test had equal skies. K1051: after a failed registration, as under an opaque cloud, all defined pixels counted as searched; now none does. K1052: a plug-in's mask replaced the relay's; they are now united.
+
 **Cost.** A plug-in or program costs about one built-in subtraction more for each extension. Its alerts' values change, and a batch that 0.7.0 computed with one cannot be recomputed to the same bytes.
 
 **Tests.** `tests/pipeline/test_external_calibration.py`. All failed first.

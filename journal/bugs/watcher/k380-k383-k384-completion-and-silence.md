@@ -24,7 +24,10 @@ A release publishes the newest unfinished file of a detector that has no other. 
 
 **Rejected.** Taking equal zeros in consecutive exposures for a habit: a camera that preallocates when the shutter opens has them too.
 
-**Cost.** A complete image that is sparse or ends with 8,192 zero bytes needs a release or `--settle 0`. Release 0.7.0 cannot decode the new reason, so cameras are upgraded last, as before.
+**K1050, a fault of that fix,** found by an independent tester: every frame with padding in its last rows was withheld. Zeros now count only if they reach back to the middle of the file, or if extensions are
+missing too. A row boundary is no evidence, because a writer pauses there as well. A pause of over 15 s in the second half of a zero-filled file therefore remains open.
+
+**Cost.** A complete image that is sparse or zero from its middle on needs a release or `--settle 0`. Release 0.7.0 cannot decode the new reason, so cameras are upgraded last, as before.
 
 **Left.** Written zeros after a file's second image, without `NEXTEND`, look like a mask.
 

@@ -12,6 +12,7 @@ import numpy as np
 from polaris_relay.pipeline.builtin import locate_in_reference, measure_relation
 from polaris_relay.pipeline.columns import MAX_UNSEARCHED_BOXES, Columns, ValidDetections, validate_detections
 from polaris_relay.pipeline.fits.calibration import Column
+from polaris_relay.pipeline.morphology import Mask
 from polaris_relay.plugin.interface import Detections, Image
 
 _SCALE_FIELDS = ("flux_scale", "flux_scale_error", "typical_flux_scale", "typical_flux_scale_error")
@@ -38,6 +39,21 @@ def _merge_searched_areas(stated: Columns, measured: Columns) -> None:
         stated["searched_box"] = np.append(np.max(searched, axis=0)[:2], np.min(searched, axis=0)[2:])
 
 
+def _find_overlaps(count: int, other_count: int) -> Mask:
+    """Divide one axis into `count` and into `other_count` cells, and return which pairs overlap."""
+    starts, other_starts = np.arange(count)[:, None] * other_count, np.arange(other_count) * count
+    return np.asarray((other_starts < starts + other_count) & (starts < other_starts + count))
+
+
+def unite_masks(*masks: Mask) -> Mask:
+    """Return the cells of the finest grid that overlap a masked cell of any of `masks`."""
+    height, width = np.max([mask.shape for mask in masks], axis=0)
+    united = np.zeros((height, width), bool)
+    for mask in masks:
+        united |= _find_overlaps(height, mask.shape[0]) @ mask @ _find_overlaps(width, mask.shape[1]).T
+    return united
+
+
 def complete_detections(
     stated: ValidDetections, science: Image, reference: Image, *, had_registered_reference: bool
 ) -> tuple[ValidDetections, str | None]:
@@ -58,15 +74,15 @@ def complete_detections(
         columns["flags"] = (columns["flags"].astype(int) | measured.columns["flags"].astype(int)).astype(
             float
         )
-    mask = measured.unsearched_mask if stated.unsearched_mask is None else stated.unsearched_mask
+    masks = [item.unsearched_mask for item in (stated, measured) if item.unsearched_mask is not None]
+    mask = unite_masks(*masks) if masks else None
     has_scale = row_count > 0 and "flux_scale" in columns
     for values, measured_values in zip((columns, image_values), measured[:2], strict=True):
         if had_registered_reference and match is not None:
             _convert_to_stored_reference(values, partial(locate_in_reference, match), match.pixel_area)
         for name in measured_values.keys() - values.keys() - set(_SCALE_FIELDS if has_scale else ()):
             values[name] = measured_values[name]
-    is_complete = has_scale and "reference_x" in stated.columns
     warning = (
-        detections.warning and f"positions and magnitudes follow the science header: {detections.warning}"
+        detections.warning and f"no limit holds, and alerts follow the science header: {detections.warning}"
     )
-    return ValidDetections(columns, image_values, mask), None if is_complete else warning
+    return ValidDetections(columns, image_values, mask), warning

@@ -38,9 +38,13 @@ def read_sample(file: WatchedFile) -> None:
     file.sample = blake3(b"".join([file.size.to_bytes(8), *parts])).digest(8)
 
 
-def _ends_with_zeros(file: WatchedFile) -> bool:
+def _has_zeros(file: WatchedFile, offset: int) -> bool:
     with open_descriptor(file.path) as descriptor:
-        return os.pread(descriptor, _SAMPLE_BYTES, max(file.size - _SAMPLE_BYTES, 0)) == bytes(_SAMPLE_BYTES)
+        return os.pread(descriptor, _SAMPLE_BYTES, max(offset, 0)) == bytes(_SAMPLE_BYTES)
+
+
+def _ends_with_zeros(file: WatchedFile) -> bool:
+    return _has_zeros(file, file.size - _SAMPLE_BYTES)
 
 
 def _lacks_extensions(file: WatchedFile, header: Header) -> bool:
@@ -49,10 +53,11 @@ def _lacks_extensions(file: WatchedFile, header: Header) -> bool:
 
 
 def _looks_preallocated(file: WatchedFile, header: Header) -> bool:
-    """The zeros of a file's further image may be an empty mask."""
-    return file.has_holes or (
-        _ends_with_zeros(file) and (count_images(file.path) == 1 or _lacks_extensions(file, header))
-    )
+    """The zeros of a file's further image may be an empty mask, and those of its last rows padding."""
+    if file.has_holes or not _ends_with_zeros(file):
+        return file.has_holes
+    is_half_empty = _has_zeros(file, min(file.size // 2, file.size - _SAMPLE_BYTES))
+    return (is_half_empty and count_images(file.path) == 1) or _lacks_extensions(file, header)
 
 
 def find_delay(file: WatchedFile, unchanged_s: float, *, is_renamed: bool) -> Delay | None:
@@ -73,6 +78,6 @@ def find_delay(file: WatchedFile, unchanged_s: float, *, is_renamed: bool) -> De
         return None
     if _lacks_extensions(file, header):
         return Delay("it has fewer extensions than NEXTEND", PAUSE_TIMEOUT_S)
-    if file.is_preallocated:
+    if _ends_with_zeros(file) and count_images(file.path) == 1:
         return Delay("it ends with zeros, like a preallocated file", PAUSE_TIMEOUT_S)
     return None
