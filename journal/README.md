@@ -8,6 +8,7 @@
 
 - [Adding alert fields without breaking 0.3.0](decisions/alert-schema-versions.md)
 - [Searching alerts](decisions/alert-search.md)
+- [Backlogs advance in the order of arrival](decisions/arrival-order.md)
 - [The arrivals feed](decisions/arrivals-feed.md)
 - [A backlog on a host that is short of CPU time](decisions/backlog-overload.md)
 - [Baseline](decisions/baseline.md)
@@ -30,6 +31,7 @@
 - [Delivery times are recorded (K81, K137, K397)](decisions/delivery-records.md)
 - [Design review](decisions/design-review.md)
 - [Edge sites](decisions/edge-sites.md)
+- [The clock of embargoes](decisions/embargo-clock.md)
 - [Independent review of the encrypted streams](decisions/encrypted-streams-review.md)
 - [Encrypted data streams in threads](decisions/encrypted-streams.md)
 - [The watcher takes each file's exposure from the file](decisions/exposure-keys.md)
@@ -69,6 +71,7 @@
 - [Lateness is judged where the batch arrives](decisions/late-at-the-subscriber.md)
 - [Moving clients between ledger replicas](decisions/ledger-failover-in-clients.md)
 - [Memory and descriptors of ledgers and gateways](decisions/ledger-memory.md)
+- [An overloaded ledger](decisions/ledger-overload.md)
 - [The ledger's step, and the cost of an image](decisions/ledger-step.md)
 - [Caps on a link](decisions/link-caps.md)
 - [Link emulator](decisions/link-emulator.md)
@@ -126,6 +129,7 @@
 - [A client that installs in under 100 MB](decisions/small-client.md)
 - [Announcements from a standby gateway](decisions/standby-announcements.md)
 - [Hot standby or processing on demand](decisions/standby-mode.md)
+- [The audit checks which alerts stand](decisions/standing-alerts-audit.md)
 - [The pauses between a ledger's steps](decisions/step-pacing.md)
 - [A stream that stops, and a link that completes no image](decisions/stopped-streams.md)
 - [Storage errors and refused files](decisions/storage-errors.md)
@@ -166,6 +170,21 @@
 
 - [Suspected bugs](bugs/suspected-bugs.md)
 
+## bugs/access
+
+- [K772, K773, K783, K873: Files got the program or the embargo of something else (fixed, with a remnant for stored images)](bugs/access/k772-k773-k783-terms-of-a-file.md)
+- [K774: One wall clock ended an embargo (fixed)](bugs/access/k774-clock-step-ends-embargo.md)
+- [K775: A replaced or removed node's certificate still read private images](bugs/access/k775-replaced-host-reads-private-images.md)
+- [K776: A leaked token key revoked its successor](bugs/access/k776-leaked-key-revokes-new-key.md)
+- [K777, K778: Revocations that no node received](bugs/access/k777-k778-undelivered-revocations.md)
+- [K779, K680: Private references and rivals showed through public images (fixed)](bugs/access/k779-k680-private-references-and-rivals.md)
+- [K780, K781: Requests without limits stalled a ledger or broke listings (fixed)](bugs/access/k780-k781-limits-of-requests.md)
+- [K782, K784, K805: Rights made a tool omit images or report a false gap (fixed)](bugs/access/k782-k784-k805-omitted-images.md)
+- [K891, K892: A returning node's certificate, and a token that the backup lacks](bugs/access/k891-k892-restored-and-returning-credentials.md)
+- [K923, K924: Cameras and edge sites got private data (edge sites fixed, cameras in part)](bugs/access/k923-k924-cameras-and-edge-sites.md)
+- [K1000, K1001: An edge gateway answered a member as complete without the withheld batches (fixed)](bugs/access/k1000-k1001-edge-answers-without-withheld-batches.md)
+- [K1002, K1020: Further files of a key got the terms of another exposure (fixed)](bugs/access/k1002-k1020-further-files-of-a-key.md)
+
 ## bugs/commit
 
 - [K48: two batches for one ID after the loss of the summit's disks](bugs/commit/k48-two-batches.md)
@@ -184,6 +203,8 @@
 - [K341: One image got two batches after the summit returned to release 0.5.0](bugs/commit/k341-downgraded-summit-gives-two-batches.md)
 - [K357: A new or emptied ledger counted old batches as new commits](bugs/commit/k357-refill-counts-old-commits.md)
 - [K495: A restarted proposer gave evidence before it had its own batch again](bugs/commit/k495-restarted-proposer-gives-evidence.md)
+- [K852: after the loss of three sites, images got second batches although the archive had the first](bugs/commit/k852-second-batches-beside-the-archive.md)
+- [K895: A host with a configuration from before `hosts grow` gave an image two batches](bugs/commit/k895-configuration-from-before-growth.md)
 
 ## bugs/delivery
 
@@ -238,9 +259,31 @@
 - [K590: a subscriber needed 5 s to leave a gateway that fell behind](bugs/delivery/k590-slow-to-leave-a-lagging-gateway.md)
 - [K605: lagging streams collapsed a gateway](bugs/delivery/k605-lagging-streams-collapse-a-gateway.md)
 - [K638 and K639: a repeated packet download kept stale files](bugs/delivery/k638-stale-packet-files.md)
-- [K689: backlogs of many epochs shared no work (open)](bugs/delivery/k689-backlogs-of-many-epochs-share-no-work.md)
+- [K689: backlogs of many epochs shared no work](bugs/delivery/k689-backlogs-of-many-epochs-share-no-work.md)
 - [K760: a gateway that had lost its batch index flagged fresh batches as late](bugs/delivery/k760-age-lost-with-the-batch-index.md)
 - [K762: `withdraw` and `reprocess` called a published image unknown](bugs/delivery/k762-one-ledger-denies-an-image.md)
+- [K785, K786: images that could make no progress held the credits](bugs/delivery/k785-waiting-images-hold-credits.md)
+- [K787, K788, K941: cursors grew or expired with many programs](bugs/delivery/k787-stored-cursor-expires.md)
+- [K827, K828: One input ended a connector at every start](bugs/delivery/k827-k828-one-input-ends-a-connector.md)
+- [K835 to K839: The gateway's page kept private data, and showed stale or misleading state](bugs/delivery/k835-k839-scientist-page.md)
+- [K840: A chain that ends with its key, and a search client that disconnects](bugs/delivery/k840-chain-file-and-early-disconnect.md)
+- [K871: a token with the lowest limits could not upload its watch list](bugs/delivery/k871-upload-never-passes-the-rate-limit.md)
+- [K875: one withdrawal made small batches wait behind a paced large one](bugs/delivery/k875-small-batches-wait-behind-a-waiting-one.md)
+- [K940: streams with a history stalled on a saturated gateway](bugs/delivery/k940-histories-starve-on-a-busy-gateway.md)
+- [K942: each step that changes a set copies all of its epochs (open)](bugs/delivery/k942-steps-copy-all-epochs.md)
+
+## bugs/displays
+
+- [K829: an edge gateway that could not store batches was healthy](bugs/displays/k829-failing-edge-disk-was-healthy.md)
+- [K830: `report` counted one outage twice, and the cluster's start as outages](bugs/displays/k830-report-split-outages.md)
+- [K831: the images of one instrument ended the problem of another](bugs/displays/k831-other-instruments-hid-a-failure.md)
+- [K832: the dashboard showed withdrawn alerts as valid](bugs/displays/k832-withdrawn-alerts-looked-valid.md)
+- [K833: the dashboard showed old data as live, unknown rates as 0, and an estimate as exact](bugs/displays/k833-old-data-looked-live.md)
+- [K834: a shortage of space was "Resolved" when the camera gave up](bugs/displays/k834-shortage-ended-with-the-retries.md)
+- [K990: `status` was healthy while a relay lacked the active pipeline](bugs/displays/k990-relay-without-active-pipeline.md)
+- [K991: `report` judged past nights by today's `deadline_s`](bugs/displays/k991-past-nights-had-todays-deadline.md)
+- [K992, K993 and K994: three small faults of commands](bugs/displays/k992-k994-small-faults-of-commands.md)
+- [K995: an edge gateway's listings are incomplete, and its delivery times reach no report (open)](bugs/displays/k995-edge-listings-are-incomplete.md)
 
 ## bugs/ingest
 
@@ -313,6 +356,7 @@
 - [K476: One camera's clock set the age of another camera's image (fixed)](bugs/ingest/k476-one-clock-for-all-cameras.md)
 - [K525: a declaration just before the close of a partial image](bugs/ingest/k525-declaration-before-the-close.md)
 - [A busy summit: one relay for all, and live nodes taken for dead (K530 to K534)](bugs/ingest/k530-busy-summit.md)
+- [K930: the summit refused declarations beyond 1,024 open images](bugs/ingest/k930-open-objects-below-the-camera-count.md)
 
 ## bugs/operations
 
@@ -364,6 +408,7 @@
 - [K660: `verify` started no repair of a dead relay's files](bugs/operations/k660-verify-starts-no-repair.md)
 - [K700: an idle relay opened and closed 25 streams to each partner every 20 seconds](bugs/operations/k700-short-link-counted-as-long.md)
 - [K706: an emptied ledger raised a critical alarm for published images](bugs/operations/k706-replica-ready-without-batches.md)
+- [K894: A site that has run 0.6.0 for a while loses the instruments of manifests (open)](bugs/operations/k894-downgrade-strips-instruments.md)
 
 ## bugs/references
 
@@ -460,6 +505,18 @@
 - [K606: small images waited behind a mosaic in every channel](bugs/storage/k606-small-images-wait-in-the-channel.md)
 - [K618: with eight relays a site, each step of a ledger grew with the history](bugs/storage/k618-fragmented-claims.md)
 - [K705: evicting small images stalled every relay of the summit](bugs/storage/k705-evictions-stall-the-relays.md)
+- [K765 and K770: second copies and eviction disagreed about space](bugs/storage/k765-evicting-summit-makes-no-second-copy.md)
+- [K766: a restart started the timeout of a second copy again](bugs/storage/k766-restart-delays-second-copies.md)
+- [K767: one hung disk stopped its site](bugs/storage/k767-hung-disk.md)
+- [K768 and K771: a replaced bucket counted as held, and Ceph's listings as an outage](bugs/storage/k768-bucket-returns-to-an-earlier-state.md)
+- [K769: `verify` passed after a relay had taken every second copy with it](bugs/storage/k769-verify-misses-lost-second-copies.md)
+- [K850, K851: One flipped bit in an index of SQLite gave wrong answers for good (partly open)](bugs/storage/k850-k851-damaged-sqlite-index.md)
+- [K853: Corruption that only a gateway's query process read was never repaired (fixed)](bugs/storage/k853-corruption-that-only-a-query-reads.md)
+- [K910: a dead relay's evicted images were fetched again](bugs/storage/k910-eviction-record-dies-with-its-relay.md)
+- [K911: a catalog that lost its log claimed deleted files](bugs/storage/k911-catalog-loses-commits.md)
+- [K912: relays that could not hear each other each used a link's whole cap](bugs/storage/k912-cut-off-relays-exceed-the-cap.md)
+- [K913: a small `base` with a bucket filled with incomplete images](bugs/storage/k913-base-full-of-incomplete-images.md)
+- [K914: an image from just before a ledger's crash got no second copy](bugs/storage/k914-new-image-taken-for-an-old-one.md)
 - [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction
@@ -519,8 +576,17 @@
 - [K465, K467, K103: Fluxes of blends and of unusual profiles; K485: halos; K468 is open](bugs/subtraction/k465-blends-and-asymmetric-profiles.md)
 - [K480, K490: Gain steps of small amplifiers, and small padded patches](bugs/subtraction/k480-k490-gain-steps-and-small-patches.md)
 - [K635 to K637: a light curve stated limits that did not hold, and lost times](bugs/subtraction/k635-limits-that-do-not-hold.md)
-- [K670: The error of a bright source does not cover the bias of its flux (open)](bugs/subtraction/k670-bias-of-bright-sources.md)
-- [K763: a frame of the right field is refused as another field (open)](bugs/subtraction/k763-right-field-refused.md)
+- [K670: The error of a bright source did not cover the bias of its flux](bugs/subtraction/k670-bias-of-bright-sources.md)
+- [K763: a frame of the right field was refused as another field](bugs/subtraction/k763-right-field-refused.md)
+- [K810 to K812, K821: Other pipelines' results ignored what the relay knew](bugs/subtraction/k810-k812-external-results-not-calibrated.md)
+- [K813 to K816: A program's inputs were shared, stale or awaited for ever, and its table was misread](bugs/subtraction/k813-k816-inputs-and-tables-of-programs.md)
+- [K817: One damaged file of numba's cache stopped a node at every start](bugs/subtraction/k817-damaged-numba-cache.md)
+- [K818: a cutout kept a small pointing error](bugs/subtraction/k818-cutout-wcs.md)
+- [K819: `referenceDistance` missed faint stars in bad seeing](bugs/subtraction/k819-reference-distance-in-bad-seeing.md)
+- [K820: a footprint's edges were great circles](bugs/subtraction/k820-curved-edges.md)
+- [K980: a retry kept the footprints of extensions whose alerts it dropped](bugs/subtraction/k980-retry-keeps-footprints.md)
+- [K981: a TPV header with `CDELT` gave positions that were degrees off](bugs/subtraction/k981-tpv-with-cdelt.md)
+- [K822, K982: the right field was refused because its two lists of sources differed](bugs/subtraction/k982-source-lists-that-differ.md)
 
 ## bugs/tests
 
@@ -547,7 +613,7 @@
 - [K26: A watcher without its journal published changed files again (fixed, except for changed undated files of release 0.6)](bugs/watcher/k26-lost-journal.md)
 - [K27: A notice named only paths](bugs/watcher/k27-notice-contents.md)
 - [K28: Short images lowered the expected count](bugs/watcher/k28-unnamed-absent-detectors.md)
-- [K29: A late file whose name was taken got no alerts (partly open)](bugs/watcher/k29-late-file-with-taken-name.md)
+- [K29: A late file whose name was taken got no alerts (superseded)](bugs/watcher/k29-late-file-with-taken-name.md)
 - [K30: A FITS file without data kept its image partial](bugs/watcher/k30-header-only-file.md)
 - [K31: A dead detector that came first was split from its image](bugs/watcher/k31-dead-detector-first.md)
 - [K32: An early sidecar took the image ID](bugs/watcher/k32-early-sidecar.md)
@@ -565,12 +631,12 @@
 - [K191: A preview copy of one detector repeated its alerts](bugs/watcher/k191-preview-copy.md)
 - [K192: A notice for a rival's moved files named the winner's ID](bugs/watcher/k192-notice-names-winner.md)
 - [K197: A watched late file of a rival image became a partial image](bugs/watcher/k197-late-file-of-a-watched-rival.md)
-- [K198: The next exposure's early sidecar joined the previous image (partly open)](bugs/watcher/k198-early-sidecar-of-the-next-exposure.md)
+- [K198: The next exposure's early sidecar joined the previous image (superseded)](bugs/watcher/k198-early-sidecar-of-the-next-exposure.md)
 - [K213: A sidecar joined another exposure, and replaced its dropped detector](bugs/watcher/k213-sidecar-joins-another-exposure.md)
 - [K214: New mosaics got no alerts if their first extension repeated its pixels](bugs/watcher/k214-stuck-first-extension.md)
-- [K215: Integer tiles that were encoded again were published again (partly open)](bugs/watcher/k215-integer-tiles-published-twice.md)
-- [K216: A mosaic whose extensions were appended slowly was published several times (partly open)](bugs/watcher/k216-appended-extensions.md)
-- [K217: Undated exposures took a dropped detector from the next one (partly open)](bugs/watcher/k217-undated-exposures-mixed.md)
+- [K215: Integer tiles that were encoded again were published again (superseded)](bugs/watcher/k215-integer-tiles-published-twice.md)
+- [K216: A mosaic whose extensions were appended slowly was published several times (superseded)](bugs/watcher/k216-appended-extensions.md)
+- [K217: Undated exposures took a dropped detector from the next one (superseded)](bugs/watcher/k217-undated-exposures-mixed.md)
 - [K218: A FITS table counted as a detector](bugs/watcher/k218-fits-table-counts-as-detector.md)
 - [K219: A compressed copy that was being written was declared as a missing detector](bugs/watcher/k219-unfinished-compressed-copy.md)
 - [K220: A late detector did not join an image whose files shared its base name](bugs/watcher/k220-late-file-with-equal-base-name.md)
@@ -579,58 +645,62 @@
 - [K232: A time edit of a quantized mosaic published it again](bugs/watcher/k232-time-edit-of-quantized-mosaic.md)
 - [K240: The wait for announced extensions lost exposures](bugs/watcher/k240-nextend-wait-lost-exposures.md)
 - [K241: A header edit repeated or split a spooled exposure](bugs/watcher/k241-edited-spooled-exposure.md)
-- [K242: An exposure's own sidecar was excluded (partly open)](bugs/watcher/k242-own-sidecar-excluded.md)
-- [K243: A detector with an unpublished preview got no alerts, or got them twice (partly open)](bugs/watcher/k243-unpublished-preview.md)
+- [K242: An exposure's own sidecar was excluded (superseded)](bugs/watcher/k242-own-sidecar-excluded.md)
+- [K243: A detector with an unpublished preview got no alerts, or got them twice (superseded)](bugs/watcher/k243-unpublished-preview.md)
 - [K244: A restarted watcher discarded a spooled exposure](bugs/watcher/k244-restart-discards-spool.md)
 - [K256: A deferred notice detached the FITS records from their image](bugs/watcher/k256-deferred-notice-detached-records.md)
 - [K257: A saved sidecar with a deferred notice joined the next exposure](bugs/watcher/k257-saved-sidecar-joined-next-exposure.md)
 - [K260: The next exposure's timestamped sidecar replaced a dropped detector](bugs/watcher/k260-timestamped-sidecar-joins-previous-image.md)
 - [K271: A spooled exposure lost the frame of a stuck detector](bugs/watcher/k271-stuck-detector-in-spool.md)
 - [K272: A mosaic with a stuck first image got no alerts](bugs/watcher/k272-stuck-first-image-without-other-samples.md)
-- [K273: Exposures under 5 s apart mixed after a dropped detector (partly open)](bugs/watcher/k273-fast-exposures-mix.md)
+- [K273: Exposures under 5 s apart mixed after a dropped detector (superseded)](bugs/watcher/k273-fast-exposures-mix.md)
 - [K274: The sidecar of a renamed directory joined a new exposure](bugs/watcher/k274-moved-sidecar-joins-new-exposure.md)
 - [K277: After one short exposure, every later one was split](bugs/watcher/k277-lowered-file-count.md)
 - [K278: A watched link was not followed to its next target](bugs/watcher/k278-watched-link.md)
 - [K279: A constant sidecar got its notice before its exposure arrived](bugs/watcher/k279-constant-sidecar.md)
 - [K280: Quantized exposures of one field got no alerts under a reused path (fixed; the rest is outside the fault model)](bugs/watcher/k280-static-structure-hides-noise.md)
-- [K281: A watcher took another camera's simultaneous exposure for its own (partly open)](bugs/watcher/k281-second-channel.md)
+- [K281: A watcher took another camera's simultaneous exposure for its own (superseded)](bugs/watcher/k281-second-channel.md)
 - [K285: The readout time of a slowly written file was its last write](bugs/watcher/k285-readout-time-of-slow-writes.md)
 - [K297: A late sidecar joined only the latest image of its night](bugs/watcher/k297-late-sidecar-of-an-earlier-image.md)
 - [K299: The new version of a lost file got no notice](bugs/watcher/k299-version-joins-a-damaged-image.md)
 - [K304: A sidecar with a later timestamp joined the next exposure](bugs/watcher/k304-later-timestamped-sidecar.md)
 - [K305: A restart forgot the exposure that waited in a link's previous target](bugs/watcher/k305-previous-link-target.md)
-- [K306: An image with two timestamped sidecars stayed partial (partly open)](bugs/watcher/k306-two-timestamped-sidecars.md)
+- [K306: An image with two timestamped sidecars stayed partial (superseded)](bugs/watcher/k306-two-timestamped-sidecars.md)
 - [K307: An early sidecar turned off the spool](bugs/watcher/k307-early-sidecar-disables-spool.md)
-- [K308: After one missing sidecar, each image takes the next exposure's (open)](bugs/watcher/k308-sidecar-of-a-sibling-directory.md)
+- [K308: After one missing sidecar, each image takes the next exposure's (superseded)](bugs/watcher/k308-sidecar-of-a-sibling-directory.md)
 - [K313: An undated exposure under another FITS suffix joined the previous image](bugs/watcher/k313-next-exposure-under-another-suffix.md)
 - [K327: A watcher with a new journal took the next exposure of a crowded field for the previous one](bugs/watcher/k327-signature-of-a-crowded-field.md)
-- [K328: Simultaneous files of two bands in one subdirectory become one image (open)](bugs/watcher/k328-two-bands-in-one-subdirectory.md)
-- [K329: A dead detector was split from its image while the summit knew no reference (partly open)](bugs/watcher/k329-dead-detector-without-a-reference.md)
-- [K330: An image without files is overdue after its compressed version is saved (open)](bugs/watcher/k330-overdue-image-without-files.md)
+- [K328: Simultaneous files of two bands in one subdirectory become one image (superseded)](bugs/watcher/k328-two-bands-in-one-subdirectory.md)
+- [K329: A dead detector was split from its image while the summit knew no reference (superseded)](bugs/watcher/k329-dead-detector-without-a-reference.md)
+- [K330: An image without files is overdue after its compressed version is saved (superseded)](bugs/watcher/k330-overdue-image-without-files.md)
 - [K342: A slowly written exposure that lacked a detector got no batch for ten minutes](bugs/watcher/k342-slow-write-with-a-dead-detector.md)
-- [K343: A constant sidecar in a reused directory gets its notice before its exposure arrives (open)](bugs/watcher/k343-constant-sidecar-in-a-reused-directory.md)
+- [K343: A constant sidecar in a reused directory gets its notice before its exposure arrives (superseded)](bugs/watcher/k343-constant-sidecar-in-a-reused-directory.md)
 - [K344: A time correction in a waiting exposure repeated a detector's alerts](bugs/watcher/k344-time-edit-of-a-waiting-exposure.md)
 - [K345: A time correction beside a late detector published an exposure again](bugs/watcher/k345-time-edit-beside-a-late-detector.md)
 - [K346: A sidecar that appeared when the shutter opened started the deadline](bugs/watcher/k346-early-sidecar-starts-the-deadline.md)
 - [K355: Tile compression of an undated partial image repeated its alerts](bugs/watcher/k355-undated-tiles-beside-a-late-detector.md)
-- [K360: A moved exposure took the next exposure's constant sidecar (partly open)](bugs/watcher/k360-moved-exposure-takes-a-sidecar.md)
+- [K360: A moved exposure took the next exposure's constant sidecar (superseded)](bugs/watcher/k360-moved-exposure-takes-a-sidecar.md)
 - [K361: A link to a dead detector's file split its image, or repeated its alerts](bugs/watcher/k361-linked-dead-detector.md)
 - [K363: A slowly written exposure was stored with the next exposure's sidecar](bugs/watcher/k363-slow-write-takes-the-next-sidecar.md)
-- [K364: After a directory was renamed, all but one of its equal sidecars got late notices (partly open)](bugs/watcher/k364-renamed-directory-delays-equal-sidecars.md)
-- [K365: A time correction beside a late detector repeats the alerts of a camera with a dead detector or an extra FITS file (open)](bugs/watcher/k365-time-correction-beside-a-dead-detector.md)
-- [K366: An exposure that moves into a subdirectory takes the next exposure's constant sidecar (open)](bugs/watcher/k366-flat-move-takes-a-sidecar.md)
-- [K367: A watcher without its journal publishes dated files again after a coarse quantization (open)](bugs/watcher/k367-coarse-quantization-without-a-journal.md)
+- [K364: After a directory was renamed, all but one of its equal sidecars got late notices (superseded)](bugs/watcher/k364-renamed-directory-delays-equal-sidecars.md)
+- [K365: A time correction beside a late detector repeats the alerts of a camera with a dead detector or an extra FITS file (superseded)](bugs/watcher/k365-time-correction-beside-a-dead-detector.md)
+- [K366: An exposure that moves into a subdirectory takes the next exposure's constant sidecar (superseded)](bugs/watcher/k366-flat-move-takes-a-sidecar.md)
+- [K367: A watcher without its journal publishes dated files again after a coarse quantization (superseded)](bugs/watcher/k367-coarse-quantization-without-a-journal.md)
 - [K368: A stopped watcher's scan could write the journal after the next watcher had read it](bugs/watcher/k368-scan-outlives-the-journal-lock.md)
-- [K370: A sidecar that followed a slow write by over 10 s missed its image (partly open)](bugs/watcher/k370-sidecar-after-a-slow-write.md)
-- [K376: An undated dead detector is split from its image if the reference has another suffix (open)](bugs/watcher/k376-undated-dead-detector-with-another-suffix.md)
+- [K370: A sidecar that followed a slow write by over 10 s missed its image (superseded)](bugs/watcher/k370-sidecar-after-a-slow-write.md)
+- [K376: An undated dead detector is split from its image if the reference has another suffix (superseded)](bugs/watcher/k376-undated-dead-detector-with-another-suffix.md)
 - [K380, K383, K384: preallocated files, silent watchers and touched files](bugs/watcher/k380-k383-k384-completion-and-silence.md)
-- [K475: Two exposures with one key mix if the first lacks a detector (outside the fault model)](bugs/watcher/k475-equal-keys-and-a-missing-detector.md)
+- [K475: Two exposures with one key mix if the first lacks a detector (fixed beyond the deadline)](bugs/watcher/k475-equal-keys-and-a-missing-detector.md)
 - [K555, K556, K559: A backlog published a stale frame or a preview, and withheld its original](bugs/watcher/k555-stale-frame-in-a-backlog.md)
 - [K550, K557, K558: A restored and isolated summit classified files without the history](bugs/watcher/k557-k558-restored-summit.md)
 - [K661: An image with a withheld or missing detector was listed as repaired (fixed)](bugs/watcher/k661-withheld-file-listed-as-repaired.md)
-- [K740: A private instrument's sidecar joined another instrument's public image (fixed, except without instrument tables)](bugs/watcher/k740-sidecar-of-another-instrument.md)
+- [K740: A private instrument's sidecar joined another instrument's public image (fixed, except before a second instrument's first file)](bugs/watcher/k740-sidecar-of-another-instrument.md)
 - [K741: Light curves and histories merged a released exposure with the first one of its key (fixed)](bugs/watcher/k741-released-exposure-merged.md)
 - [K764: the watcher omitted the report of a saved image](bugs/watcher/k764-omitted-image-report.md)
+- [K825, K826: keys from paths that a manifest or an ID cannot hold](bugs/watcher/k825-k826-path-keys.md)
+- [K872: a link's third target dropped the unsaved files of the first](bugs/watcher/k872-third-link-target.md)
+- [K876: another watcher of the host ended a dead watcher's alarm](bugs/watcher/k876-dead-watcher-is-forgotten.md)
+- [K970, K971, K972: a changed `--instrument` or `--program` disclosed private files](bugs/watcher/k970-k971-changed-instrument.md)
 
 ## bugs/watchlists
 
@@ -645,3 +715,18 @@
 - [K236: A watch list's stated frame was ignored](bugs/watchlists/k236-watchlist-frame-in-metadata.md)
 - [K269: A unit in a watch list column's name was ignored or misread](bugs/watchlists/k269-unit-in-column-name.md)
 - [K310: Words in a watch list column's name gave a wrong unit](bugs/watchlists/k310-unit-words-in-column-names.md)
+
+## bugs/withdrawals
+
+- [K789: a selection failed among 1,000 images of one readout time](bugs/withdrawals/k789-equal-readout-times.md)
+- [K795: a query mixed two states of the store](bugs/withdrawals/k795-query-mixed-two-states.md)
+- [K796: a cut-off gateway presented withdrawn alerts as standing](bugs/withdrawals/k796-lookup-denied-a-withdrawal.md)
+- [K797, K798, K800, K741, K950, K951: operations took an ID for an exposure](bugs/withdrawals/k797-operations-took-the-whole-id.md)
+- [K799, K952, K804: a request met a state that had changed](bugs/withdrawals/k799-queued-requests.md)
+- [K801: `history.complete` was true while an earlier image waited unsealed](bugs/withdrawals/k801-history-ignored-unsealed-images.md)
+- [K802, K870: the arrivals feed never listed an image as complete](bugs/withdrawals/k802-arrivals-never-complete.md)
+- [K803: a selection by instrument silently omitted the images of 0.6.0](bugs/withdrawals/k803-instrument-omitted-old-images.md)
+- [K806: `report` counted withdrawn alerts and their replacements](bugs/withdrawals/k806-report-counted-withdrawn-alerts.md)
+- [K874, K853: two readers bypassed a shared rule](bugs/withdrawals/k874-packets-of-withdrawn-images.md)
+- [K890: withdrawals stayed refused after an upgrade](bugs/withdrawals/k890-withdrawal-refused-after-upgrade.md)
+- [K893: `report` silently omitted outages after a ledger's disk was replaced](bugs/withdrawals/k893-report-omitted-outages.md)
