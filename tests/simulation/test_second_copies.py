@@ -187,3 +187,14 @@ def test_image_from_just_before_a_restart_is_not_taken_for_one_of_an_old_release
     set_capacity(cluster, ["summit"], free_fraction=0.48)
     cluster.restart_ledger("summit-ledger")
     wait_for_second_copies(cluster, files, "summit")
+
+
+@pytest.mark.parametrize("fault", ["restart_ledger", "lose_disk"])
+def test_isolated_summit_copies_saved_images_after_a_ledger_restart(create_cluster, fault):
+    cluster = create_cluster({"base": "aa"})
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster, file_sizes=FILE_SIZES)
+    cut_links(cluster, [name for name, link in cluster.config.links.items() if "summit" in link.sites])
+    assert not any(find_second_copies(cluster, files))
+    getattr(cluster, fault)("summit-ledger")
+    wait_for_second_copies(cluster, files, "summit", timeout_s=55.0)

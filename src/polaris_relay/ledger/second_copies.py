@@ -102,7 +102,8 @@ class SecondCopyPlanner:
         """The objects that are older than this process, and also those whose wait it has started."""
         self._owned = EMPTY_SEQUENCES
         """The objects of which this site has had a second copy, and has had no reason to release it."""
-        self._unheard_sites = set(self._preceding_sites)
+        self._unheard_sites = sites.keys() - {context.site}
+        """The other sites from which this process has received no inventory."""
         self._reported_relays: set[str] = set()
         self._candidates = self._superseded = self._stalled = EMPTY_SEQUENCES
         self._unplanned = EMPTY_SEQUENCES
@@ -207,8 +208,7 @@ class SecondCopyPlanner:
         self._update_inessential()
         held = holdings.receipts - holdings.duplicated
         if context.role is SiteRole.SOURCE:
-            other_sites = context.config.sites.keys() - {context.site}
-            held &= join_sequences(inventories.get_inventory(site).receipts for site in other_sites)
+            held &= self._find_possibly_saved()
         self.unprotected, candidates = held - protected, held - self._superseded
         for site in set(self._preceding_sites).intersection(inventories.reachable_sites):
             inventory = inventories.get_inventory(site)
@@ -218,6 +218,12 @@ class SecondCopyPlanner:
         added, self._candidates = candidates - self._candidates, candidates
         self._start_waits(added, now)
         self._once_protected |= self._superseded | holdings.duplicated
+
+    def _find_possibly_saved(self) -> SequenceSet:
+        """Until every other site has sent an inventory, any object older than this process may be saved."""
+        other_sites = self._context.config.sites.keys() - {self._context.site}
+        receipts = join_sequences(self._inventories.get_inventory(site).receipts for site in other_sites)
+        return receipts | self._preexisting if self._unheard_sites else receipts
 
     def _find_superseding(self, site: str) -> SequenceSet:
         """Return the objects that need no second copy here, according to the last inventory of `site`."""
@@ -233,7 +239,8 @@ class SecondCopyPlanner:
         sets, reachable_sites = self._sets, self._inventories.reachable_sites
         self._unheard_sites.difference_update(reachable_sites)
         unreachable_sites = self._context.config.sites.keys() - {self._context.site, *reachable_sites}
-        earlier = sets.second_copy_elsewhere if self._unheard_sites else EMPTY_SEQUENCES
+        is_informed = self._unheard_sites.isdisjoint(self._preceding_sites)
+        earlier = EMPTY_SEQUENCES if is_informed else sets.second_copy_elsewhere
         last_listed = map(self._find_superseding, unreachable_sites)
         sets.second_copy_elsewhere = join_sequences([earlier, self._superseded, *last_listed])
         self._inessential = sets.second_copy_elsewhere | self._before_upgrade
