@@ -71,7 +71,11 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
         yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message)
     elif count := status.missing_second_copy_count:
         message = f"Site {site} has yet to restore the second copy of {format_count(count, 'object')}"
-        yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message)
+        action = (
+            "Start any relay that is down; copying resumes by itself. "
+            "Until then, one dead host at every site at once can lose files."
+        )
+        yield create_problem(ProblemKind.SECOND_COPIES_MISSING, site, message, action)
 
 
 def find_neighbor_contacts(config: ClusterConfig, status: SiteStatus) -> dict[str, bool]:
