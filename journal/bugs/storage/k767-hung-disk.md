@@ -19,4 +19,6 @@ and `status` then treat it as a paused node. Every share query now also has the 
 
 **Cost.** One `fsync` every 2 s for each node. A disk that needs over 10 s for it takes its node out for that time. `status` says "down", and only the node's log names the disk.
 
+A relay pauses only if a sibling can take over: see [K1011](k1011-hung-relay-without-takeover.md).
+
 **Tests.** `tests/node/test_disk_monitor.py`, and the audit's phase. The phase is no random fault, which would have changed every seed's schedule.

@@ -56,6 +56,8 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     custody.ManifestDelivery: Sender.LEDGER | Sender.RELAY,
     custody.VerificationRequest: Sender.REMOTE_LEDGER,
     custody.VerificationReply: Sender.REMOTE_LEDGER,
+    custody.DiskQuery: Sender.LOCAL_RELAY,
+    custody.DiskReply: Sender.LOCAL_RELAY,
     custody.OrphanQuery: Sender.RELAY,
     object_store.BucketRequest: Sender.LOCAL_LEDGER,
     object_store.BucketReply: Sender.LOCAL_RELAY,

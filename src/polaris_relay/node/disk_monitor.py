@@ -3,15 +3,22 @@
 Disk calls run in threads, so the event loop would keep sending heartbeats, and every peer would wait for the
 node's replies. Blocking the loop stops all of its services at once, and every protocol tolerates a pause. The
 node resumes when the disk answers. If that takes `watchdog_timeout_s` more, the watchdog ends the process.
+
+A relay forwards files from memory without its disk, so it pauses only if a sibling with a working disk can
+take over.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from queue import SimpleQueue
+
+from polaris_relay.protocol.custody_messages import DiskQuery, DiskReply
+from polaris_relay.protocol.network import Envelope, Message, Priority
 
 logger = logging.getLogger(__name__)
 
@@ -26,26 +33,66 @@ def probe_disk(descriptor: int) -> None:
         os.fsync(descriptor)
 
 
-async def monitor_disk(run_probe: Callable[[], None], timeout_s: float) -> None:
-    """Until cancelled, block the event loop while a call of `run_probe` has run for over `timeout_s`."""
-    requests: SimpleQueue[threading.Event | None] = SimpleQueue()
+class DiskMonitor:
+    def __init__(self, run_probe: Callable[[], None], timeout_s: float) -> None:
+        self._run_probe, self._timeout_s = run_probe, timeout_s
+        self._siblings: Sequence[str] = ()
+        self._send: Callable[[str, Message, Priority], None] | None = None
+        self._querying_siblings: set[str] = set()
+        self._has_reply = False
+        """Whether a sibling has sent a DiskReply since the current probe started."""
 
-    def run_probes() -> None:
-        while is_finished := requests.get():
-            run_probe()
-            is_finished.set()
+    def require_takeover(
+        self, siblings: Sequence[str], send: Callable[[str, Message, Priority], None]
+    ) -> None:
+        """From now on, pause only after one of `siblings` has completed a write during the hang."""
+        self._siblings, self._send = siblings, send
 
-    threading.Thread(target=run_probes, name="disk probe", daemon=True).start()
-    try:
-        while True:
-            requests.put(is_finished := threading.Event())
-            for _ in range(CHECKS_PER_TIMEOUT):
-                await asyncio.sleep(timeout_s / CHECKS_PER_TIMEOUT)
-                if is_finished.is_set():
-                    break
-            else:
+    def handle_message(self, envelope: Envelope) -> None:
+        match envelope.message:
+            case DiskQuery():
+                self._querying_siblings.add(envelope.source)
+            case DiskReply():
+                self._has_reply = True
+
+    async def run_checks(self) -> None:
+        """Until cancelled, block the event loop while a call of `run_probe` has run for over `timeout_s`."""
+        requests: SimpleQueue[threading.Event | None] = SimpleQueue()
+
+        def run_probes() -> None:
+            while is_finished := requests.get():
+                self._run_probe()
+                is_finished.set()
+
+        threading.Thread(target=run_probes, name="disk probe", daemon=True).start()
+        try:
+            while True:
+                # Only a probe that starts after a query answers it, because both disks may hang at once.
+                recipients, self._querying_siblings, self._has_reply = self._querying_siblings, set(), False
+                requests.put(is_finished := threading.Event())
+                await self._wait_for_probe(is_finished)
+                self._send_to_siblings(recipients, DiskReply())
+        finally:
+            requests.put(None)
+
+    async def _wait_for_probe(self, is_finished: threading.Event) -> None:
+        timeout_s = self._timeout_s
+        for check_count in itertools.count(1):
+            await asyncio.sleep(timeout_s / CHECKS_PER_TIMEOUT)
+            if is_finished.is_set():
+                return
+            if check_count >= CHECKS_PER_TIMEOUT and (self._send is None or self._has_reply):
                 logger.error("the disk has completed no write for timeout_s=%g; pausing", timeout_s)
                 is_finished.wait()
                 logger.warning("the disk answers again; resuming")
-    finally:
-        requests.put(None)
+                return
+            if check_count == CHECKS_PER_TIMEOUT:
+                logger.warning(
+                    "the disk has completed no write for timeout_s=%g; no sibling can take over", timeout_s
+                )
+            self._send_to_siblings(self._siblings, DiskQuery())
+
+    def _send_to_siblings(self, siblings: Iterable[str], message: Message) -> None:
+        if self._send is not None:
+            for sibling in siblings:
+                self._send(sibling, message, Priority.CONTROL)

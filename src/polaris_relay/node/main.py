@@ -21,7 +21,8 @@ import uvloop
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import get_node
 from polaris_relay.model.errors import ConfigError, ConflictError
-from polaris_relay.node.disk_monitor import monitor_disk, probe_disk
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.node.disk_monitor import DiskMonitor, probe_disk
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
@@ -58,10 +59,11 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     timeout_s = config.settings.watchdog_timeout_s
 
     async def run_monitored_role() -> None:
-        probe = partial(probe_disk, lock_descriptor)
-        monitor_task = asyncio.create_task(monitor_disk(probe, _DISK_TIMEOUT_SHARE * timeout_s))
+        disk_monitor = DiskMonitor(partial(probe_disk, lock_descriptor), _DISK_TIMEOUT_SHARE * timeout_s)
+        monitor_task = asyncio.create_task(disk_monitor.run_checks())
+        options = {"disk_monitor": disk_monitor} if node.role is NodeRole.RELAY else {}
         try:
-            await run_role(config, node_name)
+            await run_role(config, node_name, **options)
         finally:
             monitor_task.cancel()
 

@@ -14,13 +14,14 @@ from pathlib import Path
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
 from polaris_relay.node.data_mount import check_data_directory
+from polaris_relay.node.disk_monitor import DiskMonitor
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import compute_reference_cache_bytes, count_pipeline_workers
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.file_store import FileStore
 
 
-async def run_relay(config: ClusterConfig, node_name: str) -> None:
+async def run_relay(config: ClusterConfig, node_name: str, disk_monitor: DiskMonitor | None = None) -> None:
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
     stale_marker_path = MembershipRecords(config).directory / f"{node_name}.stale-catalog"
@@ -46,4 +47,4 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         await store.assign_to_relay(node_name, partial(Placement(config).apply_rule, node.site))
         relay_server = await import_task
         gc.freeze()  # Excludes these imports from collections too, as `start_periodic_collection` does.
-        await relay_server.serve_relay(config, node_name, store, pool, disk_history)
+        await relay_server.serve_relay(config, node_name, store, pool, disk_history, disk_monitor)

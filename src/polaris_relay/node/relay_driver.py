@@ -32,6 +32,7 @@ from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKind
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.shares import Share, StorageFault
 from polaris_relay.node.cutout_service import CutoutService
+from polaris_relay.node.disk_monitor import DiskMonitor
 from polaris_relay.node.sidecar_collector import SidecarCollector
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
@@ -87,6 +88,10 @@ class RelayDriver:
         self._disk_history = disk_history
         self._node_name = node_name
         self._site_relays = frozenset(config.list_nodes(config.nodes[node_name].site, NodeRole.RELAY))
+        self._takeover_relays = sorted(
+            relay for relay in self._site_relays - {node_name} if not config.nodes[relay].draining
+        )
+        self._disk_monitor: DiskMonitor | None = None
         self._store = store
         self._pool = pool
         self._tasks = tasks
@@ -135,6 +140,10 @@ class RelayDriver:
         self._store.set_revocation_listener(self._request_dispatch)
         self._store.set_copy_listener(self._handle_file_verified)
         self._tasks.create_task(self._run_ticks())
+
+    def attach_disk_monitor(self, disk_monitor: DiskMonitor) -> None:
+        self._disk_monitor = disk_monitor
+        disk_monitor.require_takeover(self._takeover_relays, self.mesh.send)
 
     def is_ready(self) -> bool:
         return bool(self.mesh.view.live_peers) and (self._pool is None or self._pool.is_ready)
@@ -234,6 +243,8 @@ class RelayDriver:
         self._core.handle_message(envelope, time.monotonic())
         self._request_dispatch()
         self.revocations.handle_message(envelope)
+        if self._disk_monitor is not None:
+            self._disk_monitor.handle_message(envelope)
         if self.uploads is not None:
             self.uploads.handle_message(envelope)
         if self.object_store is not None:

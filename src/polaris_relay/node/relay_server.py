@@ -5,6 +5,7 @@ import contextlib
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import DiskHistory
+from polaris_relay.node.disk_monitor import DiskMonitor
 from polaris_relay.node.http_server import create_application, enforce_revocations, serve_application
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
@@ -21,6 +22,7 @@ async def serve_relay(
     store: FileStore,
     pool: WorkerPool | None,
     disk_history: DiskHistory,
+    disk_monitor: DiskMonitor | None = None,
 ) -> None:
     """Serve until cancelled. A service closes only after every source of its requests has stopped."""
     async with contextlib.AsyncExitStack() as stack:
@@ -34,6 +36,8 @@ async def serve_relay(
         await driver.mesh.start()
         stack.push_async_callback(driver.mesh.close)
         driver.start()
+        if disk_monitor is not None:
+            driver.attach_disk_monitor(disk_monitor)
         app = create_application()
         enforce_revocations(app, driver.revocations)
         api = RelayApi(driver, store, FileAuthorizer(config, node_name))

@@ -458,6 +458,14 @@ class OrphanReply(Message, frozen=True):
     """The sender's siblings that have been down for `relay_replacement_timeout_s`."""
 
 
+class DiskQuery(Message, frozen=True):
+    """A relay whose disk does not answer asks a sibling whether it can take over."""
+
+
+class DiskReply(Message, frozen=True):
+    """The sender has completed a write that it started after the DiskQuery."""
+
+
 class ComparisonRequest(Message, frozen=True):
     """Asks the relay that holds `version` to compare its pixels with those of `original`."""
 
