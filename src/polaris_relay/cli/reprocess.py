@@ -11,6 +11,7 @@ from polaris_relay.cli.image_selection import ImageOptions, list_exposure_images
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json
+from polaris_relay.cli.siblings import report_standing_siblings
 from polaris_relay.client import reprocessing
 from polaris_relay.client.operations.operator_access import get_operator_access
 from polaris_relay.client.operator import AsyncOperatorClient
@@ -143,5 +144,6 @@ def reprocess_images(
         run_operator_query(config, reprocess_in_order)
         if as_json and (has_selection or results):
             print_json(results if has_selection else results[0])
-    if failed_ids:
+    all_results = [item for result in results for item in (result, *result.further_results)]
+    if report_standing_siblings(all_results) or failed_ids:
         raise typer.Exit(1)

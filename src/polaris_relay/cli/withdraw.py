@@ -8,6 +8,7 @@ import typer
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json
+from polaris_relay.cli.siblings import report_standing_siblings
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.reprocessing import DEFAULT_TIMEOUT_S, WithdrawalResult, withdraw_image
 from polaris_relay.config.file import load_config
@@ -73,5 +74,5 @@ def withdraw_images(
     ordered = [results[image_id] for image_id in dict.fromkeys(image_ids) if image_id in results]
     if as_json and (ordered or len(image_ids) > 1):
         print_json(ordered if len(image_ids) > 1 else ordered[0])
-    if len(results) < len(set(image_ids)):
+    if report_standing_siblings(ordered) or len(results) < len(set(image_ids)):
         raise typer.Exit(1)

@@ -54,6 +54,8 @@ class Reprocessing(msgspec.Struct, frozen=True):
     """Whether an earlier request had superseded them with the same inputs. Every detector has its alerts."""
     further_results: "tuple[Reprocessing, ...]" = ()
     """One for each further supplementary image, if several exposures share the image's key."""
+    sibling_image_ids: tuple[str, ...] = ()
+    """Standing images that may have further detectors of the superseded exposure."""
 
     def list_failures(self) -> list[ProblemCount]:
         """Return the counts of the detectors that still lack alerts, wholly or in some extension."""
@@ -73,6 +75,8 @@ class WithdrawalResult(msgspec.Struct, frozen=True):
     """The image that has replaced the withdrawn one, and whose alerts still stand."""
     is_repeat: bool
     """Whether another request had sealed the withdrawal."""
+    sibling_image_ids: tuple[str, ...] = ()
+    """Standing images that may have further detectors of the withdrawn exposure."""
 
 
 async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> list[str]:
@@ -252,6 +256,7 @@ class _Withdrawer(_SupplementRequester[WithdrawalResult]):
             reply.withdrawal.reason,
             reply.superseding_id,
             is_repeat=reply.image_id not in self._created_ids,
+            sibling_image_ids=tuple(reply.sibling_ids),
         )
 
 
@@ -312,7 +317,11 @@ class _Reprocessor(_SupplementRequester[Reprocessing]):
         self.has_more, first_id = reply.has_more, self._request.first_image_id or reply.image_id
         self._request = msgspec.structs.replace(self._request, first_image_id=first_id)
         self._reported_ids.add(reply.image_id)
-        return msgspec.structs.replace(outcome, is_repeat=reply.state is ReprocessState.COMPLETE)
+        return msgspec.structs.replace(
+            outcome,
+            is_repeat=reply.state is ReprocessState.COMPLETE,
+            sibling_image_ids=tuple(reply.sibling_ids),
+        )
 
     async def _fetch_result(self, ledger: str, image_id: str) -> Reprocessing | None:
         """Return None while the ledger lacks the batch of the supplementary image, or its manifest."""

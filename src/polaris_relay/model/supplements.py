@@ -112,6 +112,8 @@ class ReprocessReply(msgspec.Struct, frozen=True):
     """Whether the request needs further images after the created one. Repeat it with `first_image_id`."""
     committed_ids: list[str] = []
     """The supplementary images with a batch, from the request's `first_image_id` on."""
+    sibling_ids: list[str] = []
+    """Standing images that may be of the withdrawn or superseded exposure, and that the request leaves."""
 
 
 def may_lack_detector_name(first: ImageManifest, file_name: str) -> bool:

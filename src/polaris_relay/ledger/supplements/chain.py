@@ -160,6 +160,18 @@ class SupplementChain(NamedTuple):
         index = next((i for i, item in enumerate(covering_ids[:index]) if item in withdrawn_ids), index)
         return self._replace(next_withdrawal=Withdrawal(tuple(covering_ids[index:]), reason))
 
+    def list_standing_ids(self) -> list[str]:
+        """Return the images of the exposure that cover files and are not withdrawn."""
+        withdrawn_ids = self.withdrawing_images
+        return [item for item in self._list_covering_ids() if item not in withdrawn_ids]
+
+    def is_superseded_with(self, image_id: str, reference_id: str, pipeline_id: str) -> bool:
+        current = self.find_superseding_image(image_id)
+        return current is not None and (current.reference_id, current.pipeline_id) == (
+            reference_id,
+            pipeline_id,
+        )
+
     def find_unreplaced_image(self) -> str | None:
         """Return the first withdrawn image that no image has superseded."""
         withdrawn_ids = self.withdrawing_images

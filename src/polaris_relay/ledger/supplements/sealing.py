@@ -40,6 +40,7 @@ from polaris_relay.ledger.supplements.rivals import (
     convert_to_image,
     create_rival_manifest,
 )
+from polaris_relay.ledger.supplements.siblings import Siblings, find_siblings
 from polaris_relay.ledger.supplements.slots import SlotCoverage, SupplementPlan, pair_named_files
 from polaris_relay.ledger.supplements.terms import apply_file_terms, select_releasable_files
 from polaris_relay.ledger.supplements.withholding import (
@@ -225,7 +226,9 @@ class SupplementSealer:
         has_all_exposures = request.withheld_action is not None or (
             image_id == parent_id and not (request.is_selected or request.reference_id)
         )
-        reply = self._reprocess_chain(chain, request, has_all_exposures=has_all_exposures)
+        reply = self._reprocess_chain(
+            chain, request, has_all_exposures=has_all_exposures, has_siblings=not request.is_selected
+        )
         is_continued = request.withheld_action or request.first_image_id
         if reply.state is ReprocessState.COMPLETE and chain.is_withdrawn and not is_continued:
             raise _create_withdrawn_error(chain)
@@ -236,32 +239,73 @@ class SupplementSealer:
         """Seal a supplementary image that withdraws or supersedes the image, unless a committed one does."""
         reason, chain = validate_reason(request.reason), self._load_chain(self._find_parent_id(image_id))
         if request.replacement is None and (manifest := chain.withdrawing_images.get(image_id)):
-            current = chain.select_image(image_id).find_superseding_image(image_id)
+            chain = chain.select_image(image_id)
+            current, siblings = chain.find_superseding_image(image_id), self._find_siblings(chain)
+            others = (*siblings.excluded, *siblings.included)
             return ReprocessReply(
                 ReprocessState.COMPLETE,
                 manifest.object_id,
                 withdrawal=get_withdrawal(manifest),
                 superseding_id=current.object_id if current else None,
+                sibling_ids=[item for other in others for item in other.list_standing_ids()],
             )
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
         chain = chain.select_image(image_id)
         _check_science(parent := chain.parent)
+        if chain.released_key is not None:
+            # A release that is in progress may still owe the exposure further images.
+            self._check_preconditions()
+            if (coverage := self._seal_owed_slots(chain.select_exposure(None))) is None:
+                return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
+            self._check_comparisons(coverage)
         if request.replacement is not None:
-            target_id = chain.exposure_id if request.replacement.is_selected else image_id
-            return self._supersede_image(chain, target_id, reason, request.replacement)
-        manifest = self._create_manifest(chain, parent, withdrawal=chain.plan_withdrawal(image_id, reason))
+            return self._supersede_exposure(chain, image_id, reason, request.replacement)
+        image_ids = chain.plan_withdrawal(image_id, reason).image_ids
+        if image_id == chain.list_standing_ids()[0]:
+            siblings = self._find_siblings(chain)
+            image_ids += tuple(item for other in siblings.included for item in other.list_standing_ids())
+        manifest = self._create_manifest(chain, parent, withdrawal=Withdrawal(image_ids, reason))
         return _describe_creation(self._add_supplement(manifest))
+
+    def _find_siblings(self, chain: SupplementChain) -> Siblings:
+        return find_siblings(chain, self._context.config.get_deadline_s(chain.parent.exposure.instrument))
+
+    def _supersede_exposure(
+        self, chain: SupplementChain, image_id: str, reason: str, request: ReprocessRequest
+    ) -> ReprocessReply:
+        """Supersede the image, and in further requests its siblings. A selection names each by itself."""
+        self._check_preconditions()
+        included, excluded = self._find_siblings(chain)
+        image_id = chain.exposure_id if request.is_selected else image_id
+        planned = chain.plan_supersession(image_id, reason)
+        is_whole = (
+            planned.next_withdrawal == chain.plan_supersession(chain.exposure_id, reason).next_withdrawal
+        )
+        if request.is_selected or not is_whole:
+            included, excluded = [], excluded + included
+        reply, remaining = self._supersede_image(chain, image_id, reason, request), list(included)
+        while reply.state is ReprocessState.COMPLETE and remaining:
+            sibling = remaining.pop(0)
+            sibling_reply = self._supersede_image(sibling, sibling.exposure_id, reason, request)
+            reply = reply if sibling_reply.state is ReprocessState.COMPLETE else sibling_reply
+        reference, pipeline_id = self._select_requested_inputs(planned, request, must_fit=True)
+        sibling_ids = [
+            item
+            for other in excluded
+            if not other.is_superseded_with(other.exposure_id, reference.object_id, pipeline_id)
+            for item in other.list_standing_ids()
+        ]
+        return replace(reply, has_more=bool(remaining), sibling_ids=sibling_ids)
 
     def _supersede_image(
         self, chain: SupplementChain, image_id: str, reason: str, request: ReprocessRequest
     ) -> ReprocessReply:
         """A request with the inputs of the current superseding image publishes only what that one lacks."""
-        self._check_preconditions()
         planned = chain.plan_supersession(image_id, reason)
         reference, pipeline_id = self._select_requested_inputs(planned, request, must_fit=True)
         current = chain.find_superseding_image(image_id)
-        if current and (current.reference_id, current.pipeline_id) == (reference.object_id, pipeline_id):
+        if current and chain.is_superseded_with(image_id, reference.object_id, pipeline_id):
             if (withdrawn_id := chain.find_unreplaced_image()) is None:
                 reply = self._reprocess_chain(chain, request)
                 is_complete = reply.state is ReprocessState.COMPLETE
@@ -300,10 +344,15 @@ class SupplementSealer:
         return get_supplemented_id(manifests[0]) or image_id
 
     def _reprocess_chain(
-        self, chain: SupplementChain, request: ReprocessRequest, *, has_all_exposures: bool = False
+        self,
+        chain: SupplementChain,
+        request: ReprocessRequest,
+        *,
+        has_all_exposures: bool = False,
+        has_siblings: bool = False,
     ) -> ReprocessReply:
         if (parent := chain.parent).exposure.key:
-            return self._reprocess_slots(chain, request, has_all_exposures)
+            return self._reprocess_slots(chain, request, has_all_exposures, has_siblings)
         if chain.is_withdrawn:
             raise _create_withdrawn_error(chain)
         coverage = Coverage(chain.batches, chain.superseded_ids)
@@ -439,7 +488,7 @@ class SupplementSealer:
             self._mark_examined(sequence)
 
     def _reprocess_slots(
-        self, chain: SupplementChain, request: ReprocessRequest, has_all_exposures: bool
+        self, chain: SupplementChain, request: ReprocessRequest, has_all_exposures: bool, has_siblings: bool
     ) -> ReprocessReply:
         """An exposure without a usable reference fails the request only when the others have their alerts."""
         self._check_preconditions()
@@ -448,11 +497,14 @@ class SupplementSealer:
         coverage = self._cover_slots(own, reference or self._select_reference(chain.parent, None), request)
         attempts = chain.list_manifests_from(request.first_image_id)
         attempted_files = {entry.file for item in attempts for entry in item.batch_entries}
+        keys = {chain.released_key}
+        if has_siblings:
+            keys |= {other.released_key for group in self._find_siblings(chain) for other in group}
         plans = [
             (planned, plan)
             for plan in coverage.plan_supplements((), is_retry=True, attempted_files=attempted_files)
             if not (planned := _select_planned_exposure(chain, plan)).is_withdrawn
-            and (has_all_exposures or planned.released_key == chain.released_key)
+            and (has_all_exposures or planned.released_key in keys)
         ]
         errors: list[PolarisError] = []
         for planned, plan in plans:
@@ -466,12 +518,16 @@ class SupplementSealer:
             return replace(reply, has_more=len(plans) > 1 or bool(coverage.awaited_pairs))
         if errors:
             raise errors[0]
+        self._check_comparisons(coverage)
+        return ReprocessReply(ReprocessState.COMPLETE, chain.exposure_id)
+
+    def _check_comparisons(self, coverage: SlotCoverage) -> None:
+        """Request the comparisons that `coverage` lacks, and raise RetryableError if there are any."""
         if coverage.awaited_pairs:
             self.comparer.request_comparisons(sorted(coverage.awaited_pairs))
             raise RetryableError(
                 f"{len(coverage.awaited_pairs)} versions are being compared with their originals"
             )
-        return ReprocessReply(ReprocessState.COMPLETE, chain.exposure_id)
 
     def _cover_slots(
         self, chain: SupplementChain, reference: ReferenceManifest | None, request: ReprocessRequest
