@@ -1,6 +1,7 @@
 """Histories and light curves at a real gateway equal a brute-force search."""
 
 import asyncio
+import contextlib
 import os
 import signal
 from collections import Counter, defaultdict
@@ -14,8 +15,10 @@ from mocpy import MOC
 
 from polaris_relay.client import AsyncSubscriber, RetryableError
 from polaris_relay.model.times import format_time
+from polaris_relay.publication.epoch_terms import EpochTerms
 from polaris_relay.search import history_files
 from polaris_relay.security.tokens import issue_token
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_random_batch
 from tests.gateway.conftest import gateway as gateway
 from tests.gateway.session import list_processes
@@ -109,6 +112,18 @@ def list_conditions(histories):
                 condition = f"{name} >= {bin_index / 8} AND {name} < {(bin_index + 1) / 8}"
             ids_by_condition[condition].add(alert_id)
     return ids_by_condition
+
+
+@pytest.mark.parametrize("step", [1, -1])
+async def test_hidden_epochs_do_not_depend_on_which_visit_a_gateway_stores_first(tmp_path, step):
+    """K1060. The public visits arrive first if `step` is 1, and last if it is -1."""
+    visits = sorted(create_visits(), key=lambda visit: step * bool(visit.exposure.program))
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        terms = EpochTerms(store)
+        for visit in visits:
+            store.put_batch(visit.committed)
+            hidden_epochs = frozenset().union(*terms.get_program_epochs().values())
+            assert (visit.committed.manifest.sequence.epoch in hidden_epochs) == bool(visit.exposure.program)
 
 
 @pytest.mark.parametrize("has_program", [False, True])

@@ -85,7 +85,9 @@ def create_visits(exposure_count=50):
     rng, visits = np.random.default_rng(1), []
 
     def add_visit(suffix, results, **fields):
-        image_id, sequence = f"visit-{index}{suffix}", SequenceNumber(7, len(visits))
+        # Like a ledger's, an epoch has one program, because a gateway classifies it by any of its batches.
+        counter = sum(visit.exposure.program == program for visit in visits)
+        image_id, sequence = f"visit-{index}{suffix}", SequenceNumber(8 if program else 7, counter)
         common = {"sequence": sequence, "object_key": ObjectKey(ObjectKind.IMAGE, image_id)}
         if suffix:
             fields |= {"parent_image_id": f"visit-{index}"}
