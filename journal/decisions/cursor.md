@@ -91,7 +91,7 @@ So epochs still add up over programs and restarts. The rest of this design remov
 | List every epoch of the newest processes | 2,700 characters for 1,000 programs, and a backlog of an older process that commits late still breaks it. |
 | Replay from the boundary when the sketch fails | It repeats batches. |
 | Undo growth by scanning each epoch from its end | No new table, but it misses a waiting image that fills a gap. |
-| A sketch of the batches published by a time T, and a list of the epochs with later ones | Chosen. T is two to three minutes ago, and stands still while the issuer is not current. |
+| A sketch of the batches published by a time T, and a list of the epochs with later ones | Chosen. T is two to three minutes ago, also by the clocks of the sites, and stands still while the issuer is not current. |
 
 A gateway first tries what it knows. If that fails, it omits the batches published after T, from the new table `publications`. If that fails too, and for a stored cursor of version 2,
 it takes T from the cursor's newest listed batch.
@@ -99,7 +99,7 @@ it takes T from the cursor's newest listed batch.
 - **Gaps.** An epoch with many gaps is sketched below a counter. By arithmetic, 12,000 waiting images used to give a cursor that no gateway accepted.
 - **Start times.** Epochs that have only batches from before the start are omitted, and looked up again.
 - **Private programs.** Each has its own section, which a token without that program passes on unread. Decoding it for that token would have let a former member probe for new images.
-- **Upgrades.** While a gateway of 0.7.0 answers, the others issue version 2.
+- **Upgrades.** An upgraded gateway issues version 2 until all others have reported version 3 ([K1030](../bugs/delivery/k1030-k1032-cursors-across-upgrades.md)).
 
 | Case | Characters before | After |
 | --- | --- | --- |

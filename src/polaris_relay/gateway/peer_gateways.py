@@ -38,8 +38,11 @@ class PeerGateways:
                 self._statuses[envelope.source] = now, envelope.message.status
 
     @property
-    def has_peer_without_sections(self) -> bool:
-        return any(status.cursor_version < cursor_sections.VERSION for _, status in self._statuses.values())
+    def has_peer_without_sections(self) -> bool | None:
+        """None if that depends on a gateway that has sent no status to this process."""
+        if any(status.cursor_version < cursor_sections.VERSION for _, status in self._statuses.values()):
+            return True
+        return None if len(self._statuses) < len(self.names) else False
 
     def create_advertisement(self, own: GatewayStatus, now: float) -> Advertisement:
         view, nodes = self.view.exclude_stalled_links(), self._config.nodes

@@ -1,6 +1,7 @@
 """A gateway's batch store, which also finds batches by their publication time. Cursors need that.
 
-Invariant: a batch that this release has indexed has a row in `publications`, from the same transaction.
+Invariant: each indexed batch has a row in `publications`. It is from the same transaction, or from the next
+start if an earlier release has indexed the batch.
 """
 
 import math
@@ -15,6 +16,7 @@ from polaris_relay.storage.batch_store import FileBatchStore, _Entry
 _QUIET_MARGIN_S = 120
 """Covers the time from a proposal until every current gateway knows its batch, and the clocks' errors."""
 _QUIET_RESOLUTION_S = 60
+_BACKFILL_PAGE_SIZE = 10_000
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS publications (
     publication_time REAL, epoch INTEGER, counter INTEGER, PRIMARY KEY (publication_time, epoch, counter)
@@ -32,6 +34,7 @@ class GatewayBatchStore(FileBatchStore):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self._database.write(_SCHEMA, key="publications")
+        self._backfill_publications()
         ((newest_time,),) = self._database.query("SELECT max(publication_time) FROM publications")
         self.commit()
         self.quiet_time_s = 0
@@ -52,8 +55,13 @@ class GatewayBatchStore(FileBatchStore):
         if batch.publication_time > self.quiet_time_s:
             self.recent = self.recent.with_number(batch.manifest.sequence)
 
-    def advance_quiet_time(self, current_time: float) -> None:
-        """The gateway knows every batch that was committed by the Unix time `current_time`."""
+    def advance_quiet_time(self, current_time: float, confirmed_time: float = -math.inf) -> None:
+        """The gateway knows every batch that was committed by the Unix time `current_time`.
+
+        This host's clock may be ahead, so a finite `confirmed_time` (model.site_clocks) limits that time.
+        """
+        if math.isfinite(confirmed_time):
+            current_time = min(current_time, confirmed_time)
         quiet_time_s = (
             int(max(current_time - _QUIET_MARGIN_S, 0) // _QUIET_RESOLUTION_S) * _QUIET_RESOLUTION_S
         )
@@ -75,12 +83,28 @@ class GatewayBatchStore(FileBatchStore):
         headers = filter(None, map(self.get_header, sequences))
         return max((header.summary.publication_time for header in headers), default=math.inf)
 
+    def _backfill_publications(self) -> None:
+        """Add the rows of the batches that an earlier release has indexed."""
+        ((missing_count,),) = self._database.query(
+            "SELECT (SELECT count(*) FROM batches) - (SELECT count(*) FROM publications)"
+        )
+        clause, after = "(epoch, counter) > (?, ?) ORDER BY epoch, counter LIMIT ?", (-1, -1)
+        while missing_count > 0 and (
+            entries := self._read_entries("batches", clause, *after, _BACKFILL_PAGE_SIZE)
+        ):
+            self._write_publications(entries)
+            self.commit()
+            after = entries[-1].header.sequence.epoch, entries[-1].header.sequence.counter
+
     def _rebuild_index(self) -> None:
         self._database.write(_SCHEMA, key="publications")
         super()._rebuild_index()
 
     def _index_entries(self, entries: list[_Entry]) -> None:
         super()._index_entries(entries)
+        self._write_publications(entries)
+
+    def _write_publications(self, entries: list[_Entry]) -> None:
         for header in (entry.header for entry in entries):
             row = header.summary.publication_time, header.sequence.epoch, header.sequence.counter
             self._database.write("INSERT OR IGNORE INTO publications VALUES (?, ?, ?)", row, key=row)

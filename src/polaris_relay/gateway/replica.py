@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway.peer_upgrade_marker import PeerUpgradeMarker
 from polaris_relay.gateway.publication_index import GatewayBatchStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
@@ -48,6 +49,7 @@ class BatchReplica:
         self._needs_commit = False
         self.is_serving = True
         self.is_ready = False
+        self.has_peer_without_sections: bool | None = None
         self._fresh = EMPTY_SEQUENCES
         self._deadlines: list[tuple[float, SequenceNumber]] = []
         """A heap of the fresh batches, by their deadline on the monotonic clock."""
@@ -62,6 +64,9 @@ class BatchReplica:
         self._marker_path = directory / "batches" / "complete"
         """Exists if the store has once held every committed batch."""
         self._knows_old_epochs = self._has_marker = await asyncio.to_thread(self._marker_path.exists)
+        self._upgrade_marker = await asyncio.to_thread(
+            PeerUpgradeMarker, directory, is_store_empty=not self._store.decided
+        )
         self._replicator = GatewayReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
@@ -157,9 +162,10 @@ class BatchReplica:
             )
         )
         self._record_completeness()
+        self._upgrade_marker.record_peer_status(self.has_peer_without_sections)
         if replicator.is_current:
             with contextlib.suppress(RetryableError):  # An earlier quiet time only lengthens cursors.
-                self._store.advance_quiet_time(time.time())
+                self._store.advance_quiet_time(time.time(), self.get_confirmed_time())
         state = GatewayState(
             held,
             replicator.committed_sequences,
@@ -168,6 +174,7 @@ class BatchReplica:
             partial_evidence_expiry_time=partial_expiry_time,
             knows_old_epochs=self._knows_old_epochs,
             has_old_peer=replicator.has_old_peer,
+            has_peer_without_sections=self._upgrade_marker.has_peer_without_sections,
             quiet_time_s=self._store.quiet_time_s,
             recent=self._store.recent,
             has_summit_contact=replicator.has_summit_contact(now),

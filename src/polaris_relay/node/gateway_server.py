@@ -129,6 +129,7 @@ async def _replicate_batches(
     while True:
         backend.replica.is_serving = any(supervisor.is_responsive for supervisor in supervisors)
         backend.replica.is_ready = published.is_ready
+        backend.replica.has_peer_without_sections = backend.peers.has_peer_without_sections
         state, fresh_batches = await backend.replica.process_events()
         report_progress()
         has_caught_up = (
@@ -144,7 +145,6 @@ async def _replicate_batches(
             state,
             revoked_token_ids=revocations.token_ids,
             is_ready=is_ready,
-            has_peer_without_sections=backend.peers.has_peer_without_sections,
             advertisement=backend.advertisement,
         )
         if state != published:
