@@ -17,8 +17,8 @@ from typing import NamedTuple
 APERTURE_RADIUS = 5.0
 THRESHOLD_SIGMA = 5.0
 MIN_RELATIVE_CHANGE = 0.25
-NEIGHBOR_SHARE = 0.2
-"""A change of the seeing can move this share of a neighbor's light into or out of an aperture."""
+NEIGHBOR_SHARE = 0.5
+"""A change of the seeing can move this share of the light of a neighbor at the aperture's edge."""
 CALIBRATION_STAR_COUNT = 15
 FITS_BLOCK_BYTES = 2880
 UNRELIABLE_FLAGS = 4 | 16
@@ -66,9 +66,11 @@ def is_reliable(pair: tuple[Source, Source]) -> bool:
 
 
 def sum_neighbor_flux(source: Source, pairs: list[tuple[Source, Source]]) -> float:
-    """Return the science flux of the other sources whose light can reach the aperture of `source`."""
+    """Return the science flux of the other sources, weighted as their wings fall off toward `source`."""
     distances = ((math.dist(source[:2], new[:2]), new.flux) for new, _ in pairs)
-    return sum(flux for distance, flux in distances if APERTURE_RADIUS < distance < 2.5 * APERTURE_RADIUS)
+    return sum(
+        flux * (APERTURE_RADIUS / distance) ** 4 for distance, flux in distances if distance > APERTURE_RADIUS
+    )
 
 
 def has_undefined_pixel(image: bytes, source: Source) -> bool:

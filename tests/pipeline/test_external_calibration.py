@@ -11,6 +11,7 @@ from polaris_relay.pipeline.relation import unite_masks
 from tests.pipeline.frames import (
     SIDE,
     TANGENT_WCS,
+    assert_detections_match,
     create_stars,
     get_column,
     get_detections,
@@ -128,3 +129,12 @@ def test_masks_of_the_pipeline_and_of_the_relay_are_united():
     stated, measured = np.zeros((2, 2), bool), np.zeros((4, 3), bool)
     stated[0, 0] = measured[3, 2] = True
     assert unite_masks(stated, measured).tolist() == [[1, 1, 0], [1, 1, 0], [0, 0, 0], [0, 0, 1]]
+
+
+@pytest.mark.skipif(not shutil.which("source-extractor"), reason="needs source-extractor")
+def test_example_finds_a_source_near_a_brighter_star(tmp_path):
+    """K1055"""
+    stars, source = np.vstack([create_stars(1), (X + 12, Y, 15 * FLUX)]), (X, Y, 2 * FLUX)
+    pair = write_pair(tmp_path, observe_sources(np.vstack([stars, source]), 2), observe_sources(stars, 3))
+    table = {"command": [str(EXAMPLE_PATH), "{science_image}", "{reference_image}", "{output}"]}
+    assert_detections_match(get_detections(run_table(pair, table)), [source])

@@ -19,7 +19,7 @@ omitted, fields that describe a registered reference are converted to the stored
 
 **Wrong guess.** The map of clouds seemed reusable as it was, but it starts from the built-in's `reference_flux`. For other pipelines the stars are always scanned.
 
-Keeping every blend in the example gave a false alert beside a bright star when the seeing changed, which an existing test caught. Its threshold now includes a fifth of the neighbors' flux.
+Keeping every blend in the example gave a false alert beside a bright star when the seeing changed, which an existing test caught. A fifth of the neighbors' flux in its threshold then hid a bright source 12 pixels from a star (K1055), so that share now falls with the fourth power of the distance.
 
 **Faults of the first fix,** found by an independent tester. K1053: the cloud map read the difference before the sky levels were matched, so a darker sky invented clouds and a brighter one hid them;
 every test had equal skies. K1051: after a failed registration, as under an opaque cloud, all defined pixels counted as searched; now none does. K1052: a plug-in's mask replaced the relay's; they are now united.
