@@ -60,16 +60,20 @@ def _find_nearest(points: Points, targets: Points, count: int) -> NDArray[np.int
     return np.argpartition(np.abs(targets[..., None] - points), count - 1)[..., :count]
 
 
-def find_clouded_stars(detections: Detections, difference: Difference, match: Match) -> CloudedStars | None:
+def find_clouded_stars(
+    detections: Detections, difference: Difference, match: Match, hidden_count: int
+) -> CloudedStars | None:
     """Return None if no adjacent stars have faded.
 
-    The image is scanned only if several stars have alerts for fading, so a clear image costs nothing.
+    The image is scanned only if several stars have alerts for fading, or `hidden_count` have faded without
+    one, so a clear image costs nothing.
     """
     if detections.reference_flux is None:  # They are another pipeline's.
         may_be_clouded = match.is_measured
     else:
         is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
         may_be_clouded = bool(np.count_nonzero(is_faded) >= _MIN_FADED_COUNT)
+        may_be_clouded |= match.is_measured and hidden_count >= _MIN_GROUP_COUNT
     if not may_be_clouded:
         return None
     points, ratios = _measure_flux_ratios(difference)

@@ -118,7 +118,10 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = probes.describe_insensitivity(at_probes.limits, sky_limit)
     warning = warning or describe_omissions(difference, match, stars, peaks, settings)
     detections = _measure_changes(difference, match, model, science_shapes, changes, at_probes)
-    detections = add_searched_area(detections, difference, match, science.pixels.shape)
+    hidden_count = np.count_nonzero(
+        peaks.is_small_change & (peaks.scores < 0) & (-peaks.scores <= peaks.limits)
+    )
+    detections = add_searched_area(detections, difference, match, science.pixels.shape, int(hidden_count))
     fraction = estimate_host_fraction(difference, match, stars, peaks, settings)
     detections = replace(detections, warning=warning, limiting_host_fraction=fraction)
     if not match.is_measured:

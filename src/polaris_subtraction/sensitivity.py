@@ -122,14 +122,18 @@ def _find_searched_box(difference: Difference) -> Column:
 
 
 def add_searched_area(
-    detections: Detections, difference: Difference, match: Match, shape: tuple[int, ...]
+    detections: Detections,
+    difference: Difference,
+    match: Match,
+    shape: tuple[int, ...],
+    hidden_count: int = 0,
 ) -> Detections:
     """State where `limiting_flux` holds, and raise it to hold under the thinner parts of a cloud.
 
     The detections under a cloud that the flux scale does not describe get a flag.
     """
     limit, is_obscured, flags = detections.limiting_flux, None, detections.flags
-    stars = find_clouded_stars(detections, difference, match)
+    stars = find_clouded_stars(detections, difference, match, hidden_count)
     if (transparencies := map_transparency(stars, match, shape, _SAMPLES_PER_AXIS)) is not None:
         is_obscured = transparencies < _MIN_TRANSPARENCY
         limit = limit and limit / float(transparencies[~is_obscured].min(initial=1))
