@@ -53,3 +53,5 @@ Both proposers limited to a share of 0.2, which is the smallest quota of the ker
 - One event is never interrupted, and manifests are admitted at the step's end, outside the budget of their messages.
 - A request can overtake a relay's report that waits in the queue, so a starved ledger's answers are as old as its lag.
 - With only the first 15 s of a burst that saturates the summit, the simulator has 0.83 to 1.0 of the capacity. The target was 0.9.
+- Audit seed 904 on six cores that were 2 to 3% idle passed every check but P4: 58 of 200 images waited over 60 s with a path up. It was not run on eight idle cores.
+- A starved relay halves the throughput of a burst ([K931](../bugs/delivery/k931-starved-relay-halves-a-burst.md)).

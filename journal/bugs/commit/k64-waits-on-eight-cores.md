@@ -39,7 +39,7 @@ In the simulator, with a CPU cost at the summit too, the first 15 s of such a bu
 
 ## Budgets for each class of events
 
-That test now passes, over three periods. [The decision](../../decisions/ledger-overload.md) has the causes, the fix and the figures. The rules are tested in `tests/ledger/test_event_queue.py`,
+That test is still an expected failure, at 0.875 of the capacity in its one period. A second test shows that three periods keep the capacity. [The decision](../../decisions/ledger-overload.md) has the causes, the fix and the figures. The rules are tested in `tests/ledger/test_event_queue.py`,
 `tests/publication/test_ballot_slots.py` and `tests/simulation/test_overload.py`. `reference retire` and `verify` now read a backlog in slices.
 
 The stop of 47 s on 60 machines, after the summit's active ledger and a relay were paused during a mosaic, did not recur as a stop. The same faults with starved siblings cut release 0.7.0 to 0.1 to 3.0
