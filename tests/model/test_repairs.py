@@ -1,8 +1,10 @@
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
-from polaris_relay.model.repairs import find_repaired_statuses
+from polaris_relay.model.repairs import find_repaired_statuses, is_retracted
+from polaris_relay.model.withdrawals import Withdrawal
 
 
 def create_outcome(*, failed="", completed="", missing=(), absent_extension_count=0, has_names=True):
@@ -41,3 +43,26 @@ def test_loss_is_repaired_only_by_its_own_detectors(parent, supplements, expecte
 def test_failed_supplementary_image_is_repaired_by_the_next():
     outcomes = {"E+supp1": create_outcome(failed="a"), "E+supp2": create_outcome(completed="a")}
     assert find_repaired_statuses("E+supp1", outcomes["E+supp1"], outcomes.get) == ("failed",)
+
+
+@pytest.mark.parametrize(
+    ("supplements", "is_expected"),
+    [
+        ([("z", None)], False),
+        ([("", "E")], True),
+        ([("z", None), ("", "E")], True),
+        ([("", "E"), ("z", None), ("z", "E+supp2")], True),
+        ([("", "E"), ("a", "E")], False),
+        ([("a", "E"), ("a", "E+supp1")], False),
+        ([("a", "E"), ("z", None), ("", "E+supp1")], True),
+    ],
+)
+def test_only_a_superseding_image_replaces_a_withdrawn_one(supplements, is_expected):
+    """K1042. Each supplement has its completed files and the ID that it withdraws. `z` reuses the key."""
+    outcomes = {}
+    for number, (completed, withdrawn_id) in enumerate(supplements, 1):
+        outcome = create_outcome(completed=completed)
+        outcomes[f"E+supp{number}"] = (
+            replace(outcome, withdrawal=Withdrawal((withdrawn_id,), "bad")) if withdrawn_id else outcome
+        )
+    assert is_retracted("E", outcomes.get) is is_expected

@@ -5,6 +5,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.cli.siblings import report_standing_siblings
+from polaris_relay.client.reprocessing import WithdrawalResult
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.supplements import Comparison, ReprocessRequest, ReprocessState
 from polaris_relay.protocol.custody_messages import ComparisonReply
@@ -103,3 +105,10 @@ def test_earlier_siblings_stand_and_are_named():
     reply = complete_request(release_exposures(None), "keyed+supp3")
     assert list(reply.withdrawal.image_ids) == list_supplement_ids(3, 4)
     assert reply.sibling_ids == list_supplement_ids(1, 2)
+
+
+@pytest.mark.parametrize("withdrawn_ids", [["a"], ["a", "b"]])
+def test_command_names_only_the_siblings_that_it_has_not_withdrawn(withdrawn_ids, capsys):
+    results = [WithdrawalResult("w", item, (item,), "bad", None, False, ("b",)) for item in withdrawn_ids]
+    has_siblings = report_standing_siblings(results)
+    assert has_siblings == ("exposure: b." in capsys.readouterr().err) == ("b" not in withdrawn_ids)

@@ -161,6 +161,9 @@ class _SupplementRequester(abc.ABC, Generic[T]):
         self._key = ObjectKey(ObjectKind.IMAGE, image_id)
         self._waiting_reason = "no site has answered"
         self._site: str | None = None
+        self._created_ids: set[str] = set()
+        self._is_blocked = False
+        """Whether the last reply has named a pending image that this request has not created."""
 
     async def complete_request(self, description: str, timeout_s: float) -> T:
         ledger, interval_s, selection_time = None, _MIN_POLL_INTERVAL_S, 0.0
@@ -176,8 +179,9 @@ class _SupplementRequester(abc.ABC, Generic[T]):
                         ledger, self._waiting_reason = None, str(error)
                     await asyncio.sleep(interval_s := min(1.5 * interval_s, _MAX_POLL_INTERVAL_S))
         except TimeoutError:
+            advice = ". This request is not queued behind that earlier image: repeat it" * self._is_blocked
             raise RetryableError(
-                f"{description} timed out after {timeout_s:g} s: {self._waiting_reason}"
+                f"{description} timed out after {timeout_s:g} s: {self._waiting_reason}{advice}"
             ) from None
 
     @abc.abstractmethod
@@ -191,7 +195,11 @@ class _SupplementRequester(abc.ABC, Generic[T]):
     async def _send_request(self, ledger: str, body: ReprocessRequest | WithdrawalRequest) -> ReprocessReply:
         route = "withdrawals" if isinstance(body, WithdrawalRequest) else "supplements"
         request = Request.with_json("POST", f"/v1/objects/{self._key}/{route}", body)
-        return await self._client.connections.request_json(ledger, request, ReprocessReply)
+        reply = await self._client.connections.request_json(ledger, request, ReprocessReply)
+        if reply.state is ReprocessState.CREATED:
+            self._created_ids.add(reply.image_id)
+        self._is_blocked = reply.state is ReprocessState.PENDING and reply.image_id not in self._created_ids
+        return reply
 
     async def _fetch_status(self, ledger: str, image_id: str) -> ObjectStatus:
         try:
@@ -237,15 +245,12 @@ class _Withdrawer(_SupplementRequester[WithdrawalResult]):
     def __init__(self, client: AsyncOperatorClient, image_id: str, request: WithdrawalRequest) -> None:
         super().__init__(client, image_id)
         self._request = request
-        self._created_ids: set[str] = set()
 
     async def _prepare_request(self, image: ObjectStatus, active_pipeline_id: str | None) -> None:
         return
 
     async def _advance_request(self, ledger: str) -> WithdrawalResult | None:
         reply = await self._send_request(ledger, self._request)
-        if reply.state is ReprocessState.CREATED:
-            self._created_ids.add(reply.image_id)
         if reply.state is not ReprocessState.COMPLETE or reply.withdrawal is None:
             await self._fetch_status(ledger, reply.image_id)
             return None

@@ -46,9 +46,14 @@ def find_withdrawal(image_id: str, get_outcome: OutcomeLookup) -> tuple[str, Wit
 
 def is_retracted(image_id: str, get_outcome: OutcomeLookup) -> bool:
     """Whether the image is withdrawn and has no replacement, so that none of its detectors is owed alerts."""
-    return find_withdrawal(image_id, get_outcome) is not None and not any(
-        outcome.detector_count for outcome in list_later_outcomes(image_id, get_outcome)
-    )
+    # A later image that supersedes none of these may be of another exposure with the same key.
+    version_ids, withdrawn_ids = {image_id}, set[str]()
+    for later_id, outcome in _read_later_outcomes(image_id, get_outcome).items():
+        if outcome.withdrawal:
+            withdrawn_ids.update(outcome.withdrawal.image_ids)
+            if outcome.detector_count and not version_ids.isdisjoint(outcome.withdrawal.image_ids):
+                version_ids.add(later_id)
+    return version_ids <= withdrawn_ids
 
 
 def _match_completed_files(outcome: BatchOutcome, later: list[BatchOutcome]) -> tuple[set[str], set[str]]:
