@@ -87,6 +87,27 @@ def test_cursor_resumes_if_its_epochs_have_grown_before_the_upgrade(tmp_path, mo
         assert find_received(store, cursor.text) == cursor.value.received
 
 
+@pytest.mark.parametrize(("indexed_epochs", "read_count"), [(EPOCHS[:150], 50), (EPOCHS[50:], 250)])
+def test_backfill_resumes_after_the_existing_rows_and_leaves_no_gap(
+    tmp_path, monkeypatch, indexed_epochs, read_count
+):
+    """The first state is that of an interrupted start, and the second can follow a downgrade."""
+    with contextlib.closing(GatewayBatchStore(tmp_path)) as store:
+        put_batches(store, indexed_epochs, 0, time.time())
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        put_batches(store, EPOCHS, 0, time.time())
+    entries, write_publications = [], GatewayBatchStore._write_publications
+
+    def record_entries(store, page):
+        entries.extend(page)
+        write_publications(store, page)
+
+    monkeypatch.setattr(GatewayBatchStore, "_write_publications", record_entries)
+    with contextlib.closing(GatewayBatchStore(tmp_path)) as store:
+        assert store.list_publications((0, 0, 0), -1)[0] == store.sequences
+    assert len(entries) == read_count
+
+
 def check_cursor_after_growth(directory, clock_offset_s=0, has_peer_without_sections=False):
     """The subscriber's last batches and the later ones are in the same 40 old epochs."""
     now = time.time()

@@ -10,9 +10,9 @@
 
 **Wrong guess.** A first fix for K1032 limited the quiet time by the newest publication time. It passed the case, but a public cursor would have shown the minute of the last private batch.
 
-**Costs.** The first start after the upgrade reads every index row, and each start counts the rows of both tables. An upgraded gateway issues version 2 until every configured gateway has reported.
+**Costs.** The first start after the upgrade reads every index row (0.7 s for 20,000 batches on a busy machine; an interrupted start resumes), and each start counts the rows of both tables. An upgraded gateway issues version 2 until every configured gateway has reported.
 
-**Open.** K1061 is the second trigger of K1032. A cursor of version 2 has no quiet time, and its newest listed batch is too early a substitute if the subscriber's last batches were in
+**Open.** K1061 shows only in a unit test, with 40 epochs. The tester's sequence with 20 resumed on a mixed cluster in 4 of 4 runs, which is unexplained. A cursor of version 2 has no quiet time, and its newest listed batch is too early a substitute if the subscriber's last batches were in
 over 16 sketched epochs. It is refused once over 16 of those grow again. A search over the times in between would need one decoding for every 32 batches, and was not attempted.
 An upgraded issuer could instead list the recent epochs, and carry the quiet time as a listed epoch without counters. That would not help the cursors that 0.7.0 issues.
 

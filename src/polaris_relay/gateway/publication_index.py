@@ -22,6 +22,7 @@ CREATE TABLE IF NOT EXISTS publications (
     publication_time REAL, epoch INTEGER, counter INTEGER, PRIMARY KEY (publication_time, epoch, counter)
 ) WITHOUT ROWID
 """
+_SELECT_KEY = "SELECT epoch, counter FROM batches ORDER BY epoch, counter LIMIT 1 OFFSET ?"
 _SELECT_PAGE = """
 SELECT * FROM publications WHERE (publication_time, epoch, counter) > (?, ?, ?) ORDER BY 1, 2, 3 LIMIT ?
 """
@@ -84,17 +85,21 @@ class GatewayBatchStore(FileBatchStore):
         return max((header.summary.publication_time for header in headers), default=math.inf)
 
     def _backfill_publications(self) -> None:
-        """Add the rows of the batches that an earlier release has indexed."""
-        ((missing_count,),) = self._database.query(
-            "SELECT (SELECT count(*) FROM batches) - (SELECT count(*) FROM publications)"
-        )
-        clause, after = "(epoch, counter) > (?, ?) ORDER BY epoch, counter LIMIT ?", (-1, -1)
-        while missing_count > 0 and (
-            entries := self._read_entries("batches", clause, *after, _BACKFILL_PAGE_SIZE)
-        ):
-            self._write_publications(entries)
-            self.commit()
-            after = entries[-1].header.sequence.epoch, entries[-1].header.sequence.counter
+        """Add the rows of the batches that an earlier release has indexed.
+
+        The first pass resumes where an interrupted start has ended. The second finds any other missing row.
+        """
+        ((batch_count,),) = self._database.query("SELECT count(*) FROM batches")
+        clause = "(epoch, counter) >= (?, ?) ORDER BY epoch, counter LIMIT ?"
+        for is_resuming in (True, False):
+            ((row_count,),) = self._database.query("SELECT count(*) FROM publications")
+            if row_count >= batch_count:
+                return
+            (start,) = self._database.query(_SELECT_KEY, (row_count if is_resuming else 0,))
+            while entries := self._read_entries("batches", clause, *start, _BACKFILL_PAGE_SIZE):
+                self._write_publications(entries)
+                self.commit()
+                start = entries[-1].header.sequence.epoch, entries[-1].header.sequence.counter + 1
 
     def _rebuild_index(self) -> None:
         self._database.write(_SCHEMA, key="publications")
