@@ -269,8 +269,10 @@
 - [K840: A chain that ends with its key, and a search client that disconnects](bugs/delivery/k840-chain-file-and-early-disconnect.md)
 - [K871: a token with the lowest limits could not upload its watch list](bugs/delivery/k871-upload-never-passes-the-rate-limit.md)
 - [K875: one withdrawal made small batches wait behind a paced large one](bugs/delivery/k875-small-batches-wait-behind-a-waiting-one.md)
+- [K931, K790: a starved relay slows a burst (open)](bugs/delivery/k931-starved-relay-halves-a-burst.md)
 - [K940: streams with a history stalled on a saturated gateway](bugs/delivery/k940-histories-starve-on-a-busy-gateway.md)
 - [K942: each step that changes a set copies all of its epochs (open)](bugs/delivery/k942-steps-copy-all-epochs.md)
+- [K1030, K1031, K1032, K1061: cursors across an upgrade or a clock step](bugs/delivery/k1030-k1032-cursors-across-upgrades.md)
 
 ## bugs/displays
 
@@ -517,6 +519,8 @@
 - [K912: relays that could not hear each other each used a link's whole cap](bugs/storage/k912-cut-off-relays-exceed-the-cap.md)
 - [K913: a small `base` with a bucket filled with incomplete images](bugs/storage/k913-base-full-of-incomplete-images.md)
 - [K914: an image from just before a ledger's crash got no second copy](bugs/storage/k914-new-image-taken-for-an-old-one.md)
+- [K1010: an isolated summit made no second copy after its ledger's restart](bugs/storage/k1010-isolated-summit-restart.md)
+- [K1011: a relay with a hung disk paused although no sibling could take over](bugs/storage/k1011-hung-relay-without-takeover.md)
 - [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction
@@ -587,10 +591,12 @@
 - [K980: a retry kept the footprints of extensions whose alerts it dropped](bugs/subtraction/k980-retry-keeps-footprints.md)
 - [K981: a TPV header with `CDELT` gave positions that were degrees off](bugs/subtraction/k981-tpv-with-cdelt.md)
 - [K822, K982: the right field was refused because its two lists of sources differed](bugs/subtraction/k982-source-lists-that-differ.md)
+- [K1054: A cloud whose stars had no alerts was not mapped](bugs/subtraction/k1054-cloud-over-stars-without-alerts.md)
 
 ## bugs/tests
 
 - [K337: The audit rejected a claim of an object whose damage nobody could know](bugs/tests/k337-audit-rejects-undetected-bucket-damage.md)
+- [K1060: a test's public streams were sometimes empty](bugs/tests/k1060-visits-mix-programs-in-one-epoch.md)
 - [T1: The simulator excused waits and avoided faults](bugs/tests/t1-simulator-excuses.md)
 - [T2: The audit excused false replies](bugs/tests/t2-audit-excuses.md)
 - [T3: Tests that earlier commits had loosened](bugs/tests/t3-weakened-tests.md)
@@ -730,3 +736,6 @@
 - [K874, K853: two readers bypassed a shared rule](bugs/withdrawals/k874-packets-of-withdrawn-images.md)
 - [K890: withdrawals stayed refused after an upgrade](bugs/withdrawals/k890-withdrawal-refused-after-upgrade.md)
 - [K893: `report` silently omitted outages after a ledger's disk was replaced](bugs/withdrawals/k893-report-omitted-outages.md)
+- [K1040: a withdrawal took one detector of a released exposure](bugs/withdrawals/k1040-withdrawal-took-one-detector.md)
+- [K1041: a request behind a queued supplementary image is not queued (open)](bugs/withdrawals/k1041-request-behind-a-queued-image.md)
+- [K1042: a withdrawn image kept its health problem](bugs/withdrawals/k1042-withdrawn-image-kept-its-problem.md)
