@@ -184,6 +184,7 @@
 - [K923, K924: Cameras and edge sites got private data (edge sites fixed, cameras in part)](bugs/access/k923-k924-cameras-and-edge-sites.md)
 - [K1000, K1001: An edge gateway answered a member as complete without the withheld batches (fixed)](bugs/access/k1000-k1001-edge-answers-without-withheld-batches.md)
 - [K1002, K1020: Further files of a key got the terms of another exposure (fixed)](bugs/access/k1002-k1020-further-files-of-a-key.md)
+- [K1090: An undated science detector of another program joined a public image (fixed)](bugs/access/k1090-undated-detector-of-another-program.md)
 
 ## bugs/commit
 

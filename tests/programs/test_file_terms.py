@@ -347,3 +347,20 @@ def test_files_of_release_0_7_get_the_program_of_the_instrument_of_their_referen
     exposures = list_image_exposures([manifest])
     assert check_pixels(config, PUBLIC, exposures, 3.0) == is_public
     assert check_pixels(config, MEMBER, exposures, 3.0)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_undated_detector_of_another_program_is_withheld_with_its_own_terms(is_sealed):
+    """K1090"""
+    cluster, image = create_image(program="survey")
+    define_programs(cluster)
+    files = {image.deliver_file(name) for name in (NAMES[:-1] if is_sealed else NAMES[:1])}
+    if is_sealed:
+        image.deliver_file(NAMES[0], file=min(files), file_count=len(files))
+    image.exposure = replace(image.exposure, program="deep")
+    later = image.deliver_file(NAMES[-1])
+    image.exposure = replace(image.exposure, program="survey")
+    image.wait_until_saved(later, *files)
+    cluster.scheduler.advance_clock(EMBARGO_S + 3.0)
+    assert image.get_entry(later).detector is None
+    assert list_visible_files(cluster, image) == files

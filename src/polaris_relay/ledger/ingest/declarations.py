@@ -6,6 +6,7 @@ it uploads. Any other declaration is another exposure. It competes for an unseal
 submission wins. If two replicas have each sealed one, the batch decides, and the other becomes a rival image.
 """
 
+import math
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -363,6 +364,11 @@ class DeclarationResolver:
             )
             self.assign_new_files(submission, declaration)
             if submission.is_keyed and declared.program:
+                if declared.program != submission.exposure.program and submission.exposure.is_science:
+                    # However soon it appears, only a header time shows that a detector is of this exposure.
+                    submission.assignments = withhold_late_detectors(
+                        submission.assignments, earlier, -math.inf
+                    )
                 labels = [label for label in submission.assignments if label not in earlier]
                 assign_file_terms(submission, labels, declared, is_sealed=contents.is_sealed)
             if submission.is_keyed:
